@@ -187,11 +187,40 @@ func TestAHandOverThatFailsCostsNothing(t *testing.T) {
 	}
 }
 
+func TestASlowNodeIsNotLeftWhileTheNextIsLoading(t *testing.T) {
+	r := liveRig(t, "a", "b")
+	present, spare := r.last.Socket, r.connected(r.say(&protocol.Move{}).Spare).Spare
+	for range 3 {
+		for end := r.now.Add(4500 * time.Millisecond); r.now.Before(end); r.now = r.now.Add(50 * time.Millisecond) {
+			r.Tick(r.now, true)
+		}
+		r.spareSays(&protocol.Beat{})
+		if e := r.say(&protocol.Beat{}); e != (Effects{Socket: present, Spare: spare}) {
+			t.Fatalf("after a late heartbeat: %+v", e)
+		}
+	}
+	if e := r.spareSays(&protocol.Prepared{}); e != (Effects{Socket: spare, SendHello: true}) || !r.Online() {
+		t.Errorf("once prepared: %+v", e)
+	}
+}
+
+func TestASilentNodeIsRacedOnceAHandOverHasFailed(t *testing.T) {
+	r := liveRig(t, "a", "b", "c")
+	r.say(&protocol.Move{})
+	if wait := r.until(dialsSpare); wait > slowDial+spareRetry || !r.Racing() {
+		t.Errorf("after %v: %+v", wait, r.last)
+	}
+}
+
 func TestTheSpareOfAHandOverTakesOverWhenTheOldNodeGoes(t *testing.T) {
 	for name, goes := range map[string]func(*rig){
 		"closes": func(r *rig) { r.say(protocol.Errorf(protocol.Draining, "time is up")) },
 		"breaks": func(r *rig) { r.Disconnected(r.now, r.last.Socket, io.EOF); r.last = r.Take() },
-		"dies":   func(r *rig) { r.until(func(e Effects) bool { return e.Hangup != nil }) },
+		"dies": func(r *rig) {
+			r.now = r.now.Add(time.Second)
+			r.spareSays(&protocol.Beat{})
+			r.until(func(e Effects) bool { return e.Hangup != nil })
+		},
 	} {
 		r := liveRig(t, "a", "b")
 		spare := r.connected(r.say(&protocol.Move{}).Spare).Spare

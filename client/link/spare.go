@@ -20,7 +20,8 @@ const (
 // speaks, it takes over. So a dead node is left early, while a client whose own network has stalled stays where it is.
 //
 // In a hand-over, the node has asked the client to move. The spare has the next node open the client's views, and takes
-// over only when that is done. If it fails, the client stays until it is asked again.
+// over only when that is done. If it fails, the client stays until it is asked again. No race cuts it short: the next node would
+// serve the client no sooner, and the present one may only be slow.
 //
 // To watch, the node has invited the client to keep a spare. That one is idle, and Live, until a race or a hand-over needs it.
 type spare struct {
@@ -67,22 +68,24 @@ func (l *Link) expectFrame(now time.Time) {
 	}
 }
 
-// suspect starts a race. The spare of a hand-over joins it, and has won already if it is connected.
+// suspect starts a race, or looks again after a hand-over that is under way.
 func (l *Link) suspect(now time.Time) {
+	if l.spare.phase != Waiting && !l.spare.watches && !l.spare.racing {
+		l.spare.suspectAt = now.Add(spareRetry)
+		return
+	}
 	l.nodes.shun(l.present.at)
 	if !l.spare.mayTakeOver() {
 		l.dropSpare()
 		l.dialSpare(now, "")
 	}
-	switch l.spare.suspectAt, l.spare.racing = (time.Time{}), true; l.spare.phase {
-	case Dialing:
+	if l.spare.suspectAt, l.spare.racing = (time.Time{}), true; l.spare.phase == Dialing {
 		l.spare.deadline = l.spare.dialedAt.Add(protocol.DialTime)
-	case Live: // it may be as dead as the present socket, if the client's own network has stalled
-		l.spare.deadline, l.out.SendSpare = now.Add(slowDial), &protocol.Ping{}
-		l.send(now, &protocol.Ping{})
-	default:
-		l.Leave(now, ErrSilent)
+		return
 	}
+	// One that is kept may be as dead as the present socket, if the client's own network has stalled.
+	l.spare.deadline, l.out.SendSpare = now.Add(slowDial), &protocol.Ping{}
+	l.send(now, &protocol.Ping{})
 }
 
 // move starts a hand-over, unless one is under way.

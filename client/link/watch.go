@@ -26,12 +26,13 @@ func (l *Link) send(now time.Time, m protocol.Message) {
 // Racing reports whether a spare may take over unless the present socket speaks.
 func (l *Link) Racing() bool { return l.spare.racing }
 
+// spareQuery does not name the node in a hand-over, for which the next node need not wait to see how that one is.
 func (l *Link) spareQuery() string {
 	name := protocol.SpareQuery
 	if l.spare.watches {
 		name = protocol.WatchQuery
 	}
-	if l.watch.node == "" {
+	if l.watch.node == "" || !l.spare.watches && !l.spare.racing {
 		return name
 	}
 	return name + "=" + url.QueryEscape(l.watch.node)

@@ -148,7 +148,7 @@ func TestAHandOverUsesTheSpareUnlessAnotherNodeIsMeant(t *testing.T) {
 		t.Fatalf("once prepared: %+v", e)
 	}
 	r = restingRig(t, "a", "b", "c")
-	if e := r.say(&protocol.Move{Try: r.Addrs()[2]}); e.DialSpare != r.Addrs()[2] || r.Query(true) != "spare=mine" {
+	if e := r.say(&protocol.Move{Try: r.Addrs()[2]}); e.DialSpare != r.Addrs()[2] || r.Query(true) != "spare" {
 		t.Errorf("asked to go to %s: %+v", r.Addrs()[2], e)
 	}
 }

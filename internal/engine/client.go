@@ -54,7 +54,7 @@ func (c *client) Close(ids []uint32, heard time.Time) {
 	c.drops.Heard()
 }
 
-func (c *client) Overdue() bool { return c.drops.Overdue(c.instance.now()) }
+func (c *client) Overdue(by time.Duration) bool { return c.drops.Overdue(c.instance.now() - by) }
 
 func (c *client) Refresh(claims query.Values) {
 	c.instance.do(func(*groups.Hub) { c.group.Refresh(claims) })

@@ -61,7 +61,7 @@ func TestACloseWaitsBehindNoOpenAndNoTick(t *testing.T) {
 			g.Open(counterQuery(1, 1+i))
 			g.Close([]uint32{0}, time.Now().Add(-grace))
 		}
-		if !groups[0].Overdue() {
+		if !groups[0].Overdue(0) {
 			t.Error("a drop that no worker can send is not overdue")
 		}
 		close(resume)
@@ -70,7 +70,7 @@ func TestACloseWaitsBehindNoOpenAndNoTick(t *testing.T) {
 				t.Fatalf("client %d was sent a patch for a query whose grace was over, with the states %v", i, p.Queries)
 			}
 		}
-		if synctest.Wait(); groups[0].Overdue() {
+		if synctest.Wait(); groups[0].Overdue(0) {
 			t.Error("a drop that was sent is overdue")
 		}
 	})

@@ -337,7 +337,7 @@ func (n *Node) openGateway() error {
 		},
 		Grace: o.Config.Grace(), Beat: o.Beat, TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
 		Node: n.watchedAs(), Silenced: n.noteSilence, Peers: &http.Client{Transport: n.health.client.Transport},
-		Alone: !n.log.Shared(), Outage: n.inOutage, LockedOut: n.lockedOut.Load,
+		NoSpares: o.NoSpares, Alone: !n.log.Shared(), Outage: n.inOutage, LockedOut: n.lockedOut.Load,
 		HasPeers:      func() bool { return n.log.Connected() && n.health.hasPeers() }, // only the log would say that they have gone
 		NoCompression: o.NoCompression, MostUnsent: o.Config.Budget.MostUnsent(),
 		History: n.follower.History, Expiry: n.writer.Expiry,

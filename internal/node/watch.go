@@ -8,7 +8,7 @@ import (
 
 // watchedAs returns the name by which other nodes and clients know this run of the node, or "" if nobody is to watch it.
 func (n *Node) watchedAs() string {
-	if n.options.NoSpares || !n.log.Shared() {
+	if !n.log.Shared() {
 		return ""
 	}
 	return shortID(n.health.id)

@@ -1,7 +1,6 @@
 package egress
 
 import (
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,7 +11,7 @@ import (
 func TestOnlyTheHeartbeatsAfterABurstComeEarlyAndThoseAreSpreadOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const sockets, quick, slot = 1024, 1400 * time.Millisecond, 20 * time.Millisecond
-		o := &Outbox{awake: 1, cfg: Config{Starved: new(atomic.Bool), Quick: quick, Idle: 3 * time.Second}}
+		o := &Outbox{awake: 1, cfg: Config{Quick: quick, Idle: 3 * time.Second}}
 		silence := func(burst bool) time.Duration {
 			s := new(Socket)
 			s.Init(sink{}, o, sink{})

@@ -15,7 +15,6 @@ import (
 	"github.com/levada-sync/levada/internal/sys/clock"
 	"github.com/levada-sync/levada/internal/sys/cores"
 	"github.com/levada-sync/levada/internal/sys/mapped"
-	"github.com/levada-sync/levada/protocol"
 )
 
 const (
@@ -47,10 +46,8 @@ type Config struct {
 	// The longest silence of an active socket, and of an idle one.
 	Quick, Idle time.Duration
 
-	// While Starved is set, an unserved socket's frames are delayed. After MostDelayed, it is closed with ErrStarved.
-	Starved     *atomic.Bool
-	MostDelayed time.Duration
-	ErrStarved  *protocol.Error
+	// Late, if set, reports whether the node is late, so that any goroutine may have stood still while a sender went on.
+	Late func() bool
 }
 
 // priority picks one of the outbox's queues.
@@ -83,6 +80,8 @@ type Outbox struct {
 	running     sync.WaitGroup // the senders
 	compressing sync.WaitGroup
 	started     time.Time
+	// holding has for each sender the uptime at which it took the batch that it is writing, or 0.
+	holding [maxSenders]atomic.Int64
 
 	mu      sync.Mutex
 	work    sync.Cond
@@ -97,8 +96,8 @@ func New(cfg Config) *Outbox {
 	o.compressor = newCompressor(&o.counters)
 	o.compressing.Go(o.compressor.run)
 	o.work.L, o.awake = &o.mu, o.senders
-	for range o.senders {
-		o.running.Go(o.runSender)
+	for i := range o.senders {
+		o.running.Go(func() { o.runSender(&o.holding[i]) })
 	}
 	return o
 }
@@ -160,6 +159,23 @@ func (o *Outbox) Delay() (longest time.Duration) {
 	return longest
 }
 
+// VitalDelay returns how late the frames leave for which clients are about to take the node for dead. That counts those in
+// a sender's hands, since a host may take one processor away and leave the others.
+func (o *Outbox) VitalDelay() (delay time.Duration) {
+	now := clock.Uptime()
+	for i := range o.senders {
+		if since := time.Duration(o.holding[i].Load()); since != 0 {
+			delay = max(delay, now-since)
+		}
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if l := &o.queues[vital]; l.length() > 0 {
+		delay = max(delay, time.Since(o.started)-l.due()-o.headStart(vital))
+	}
+	return delay
+}
+
 func (o *Outbox) waiting() (sockets int) {
 	for u := range o.queues {
 		sockets += o.queues[u].length()
@@ -212,11 +228,13 @@ func (o *Outbox) followsBurst(due time.Duration) bool {
 	return o.queues[inBurst].due()-o.cfg.Passing <= due && time.Since(o.started) < due+o.cfg.Passing/2
 }
 
-func (o *Outbox) runSender() {
+func (o *Outbox) runSender(holding *atomic.Int64) {
 	w := wire.NewWriter()
 	batch, left := o.next(make([]*Socket, 0, sendBatch))
 	for yieldAt := time.Now(); left >= 0; batch, left = o.next(batch) {
-		if pacedWrites, sample := o.write(w, batch); pacedWrites > 0 {
+		holding.Store(int64(clock.Uptime()))
+		pacedWrites, sample := o.write(w, batch)
+		if holding.Store(0); pacedWrites > 0 {
 			time.Sleep(o.Link.charge(time.Now(), pacedWrites, sample, left >= burstLength))
 			for o.Link.mustWait(time.Now()) {
 				time.Sleep(time.Millisecond)
@@ -235,7 +253,7 @@ func (o *Outbox) runSender() {
 
 func (o *Outbox) write(w *wire.Writer, batch []*Socket) (pacedWrites int, sample flight) {
 	var writes, count, bytes int
-	now := clock.Uptime()
+	now, late := clock.Uptime(), o.cfg.Late != nil && o.cfg.Late()
 	for _, s := range batch {
 		mapped.Prefetch(s, 3)
 	}
@@ -243,8 +261,8 @@ func (o *Outbox) write(w *wire.Writer, batch []*Socket) (pacedWrites int, sample
 		s.Conn.Fetch()
 	}
 	for _, s := range batch {
-		if o.cfg.Starved.Load() && !s.mayWrite() {
-			continue
+		if late {
+			s.owner.Review()
 		}
 		f, compress := s.take(now)
 		if f == nil {

@@ -1,7 +1,6 @@
 package egress
 
 import (
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -93,7 +92,7 @@ func TestABurstIsPaced(t *testing.T) {
 func TestALargePatchThatIsDueAsAHeartbeatPassesItsBurst(t *testing.T) {
 	for _, behind := range []time.Duration{0, 2 * FarBehind} {
 		o, _ := queueOf(1000, inBurst)
-		o.cfg.Quick, o.cfg.Idle, o.cfg.Starved = time.Second, time.Minute, new(atomic.Bool)
+		o.cfg.Quick, o.cfg.Idle = time.Second, time.Minute
 		s := &Socket{outbox: o}
 		for !s.Busy() {
 			s.SendPatch(make([]byte, BusyBytes/2), true)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -23,11 +22,11 @@ func (sink) SyscallConn() (syscall.RawConn, error)       { return nil, errors.Er
 func (sink) CloseWrite() error                           { return nil }
 func (sink) SetLinger(int) error                         { return nil }
 func (sink) Closed()                                     {}
-func (sink) Unserved() bool                              { return false }
+func (sink) Review()                                     {}
 func (sink) MayRest(time.Duration) (time.Duration, bool) { return 0, false }
 
 func newOutbox(t *testing.T, mostWrites int) *Outbox {
-	o := New(Config{MostWrites: mostWrites, Starved: new(atomic.Bool)})
+	o := New(Config{MostWrites: mostWrites})
 	t.Cleanup(o.Stop)
 	return o
 }

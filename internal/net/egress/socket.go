@@ -21,6 +21,8 @@ const (
 	BusyBytes = 4 << 10
 	// MaxQueuedFrames is how far a client may fall behind on frames that cannot be merged before it is `slow`.
 	MaxQueuedFrames = 4096
+	// A socket that has been busy is given as long again for what has waited meanwhile, up to longestExcuse.
+	longestExcuse = 3 * time.Second
 )
 
 // peerSeed differs between nodes, so that they do not all write to the same address first.
@@ -46,17 +48,17 @@ type Socket struct {
 	unsent                  unsent
 	parts                   parts
 
-	compress bool          // there is a large patch among the queued, for a client that can decompress it
-	since    time.Duration // when a starved node first had the queued waiting, or 0
+	compress  bool          // there is a large patch among the queued, for a client that can decompress it
+	busySince time.Duration // an uptime, like the next
+	excused   time.Duration // until when what has waited for the socket may still be on its way
 
 	paced bool
 	// Deflate has large patches compressed. It is set before the first patch.
 	Deflate bool
 	busy    atomic.Bool
-	delayed atomic.Bool // mayWrite has delayed its frames, so it is in no queue
-	queues  uint8       // those of the outbox that it is in; guarded by outbox.mu
-	aside   int32       // bytes of the queued that do not make it busy
-	peer    uint32      // a hash of the address of its proxy, or zero
+	queues  uint8  // those of the outbox that it is in; guarded by outbox.mu
+	aside   int32  // bytes of the queued that do not make it busy
+	peer    uint32 // a hash of the address of its proxy, or zero
 	outbox  *Outbox
 	Conn    wire.Conn
 
@@ -69,8 +71,8 @@ type Socket struct {
 type Owner interface {
 	// Closed is called once, under the socket's lock.
 	Closed()
-	// Unserved reports whether a frame would be a false sign of life.
-	Unserved() bool
+	// Review may close the socket. It is called before each write while the node is late, and not under the lock.
+	Review()
 	// MayRest reports whether a rest of that length may begin, and how far behind the client is. It is called under the lock too.
 	MayRest(time.Duration) (behind time.Duration, may bool)
 }
@@ -88,8 +90,8 @@ func (s *Socket) Init(conn net.Conn, o *Outbox, owner Owner) {
 	s.heartbeat.startSilence(clock.Uptime())
 }
 
-// Busy is false while frames are delayed, since the delay may wait for the very patch that a busy socket is not sent.
-func (s *Socket) Busy() bool { return s.busy.Load() && !s.Delayed() }
+// Busy reports whether a further patch would only wait behind others.
+func (s *Socket) Busy() bool { return s.busy.Load() }
 
 // SendPatch copies the frame. A burst is a patch that thousands of others get at the same time.
 func (s *Socket) SendPatch(frame []byte, burst bool) {
@@ -195,7 +197,7 @@ func (s *Socket) sendLocked(op ws.OpCode, payload []byte, u priority) {
 
 func (s *Socket) queue(op ws.OpCode, payload []byte, u priority) {
 	if s.queued == nil {
-		s.priority, s.compress, s.parts.queued, s.since = u, false, false, 0
+		s.priority, s.compress, s.parts.queued = u, false, false
 	}
 	if s.queued == nil || s.priority == idle {
 		s.queuedAt = clock.Uptime()
@@ -204,9 +206,6 @@ func (s *Socket) queue(op ws.OpCode, payload []byte, u priority) {
 	s.queued.Add(op, payload)
 	if len(payload) > protocol.PartBytes {
 		s.parts.queued = s.parts.taken
-	}
-	if s.outbox.cfg.Starved.Load() && s.since == 0 {
-		s.since = clock.Uptime()
 	}
 	s.priority = min(s.priority, u)
 	s.promise(false)
@@ -219,7 +218,12 @@ func (s *Socket) settle() {
 		s.unsent.release(&s.unsent.queued)
 	}
 	if busy := s.blocked && !s.writingLoad || s.queued != nil && s.queued.Len()-int(s.aside) >= BusyBytes; busy != s.busy.Load() {
-		s.busy.Store(busy)
+		if s.busy.Store(busy); busy {
+			s.busySince = clock.Uptime()
+		} else {
+			now := clock.Uptime()
+			s.excused = max(s.excused, now+min(now-s.busySince, longestExcuse))
+		}
 	}
 	switch {
 	case s.writing:
@@ -303,6 +307,16 @@ func (s *Socket) Close(reason *protocol.Error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closeLocked(reason)
+}
+
+// CloseIfFree is Close without the frames that are queued, unless the client itself has kept a patch from being sent.
+func (s *Socket) CloseIfFree(reason *protocol.Error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.flushed == nil && s.heartbeat.patched && !s.Busy() && clock.Uptime() >= s.excused {
+		s.dropQueued()
+		s.closeLocked(reason)
+	}
 }
 
 func (s *Socket) closeLocked(reason *protocol.Error) {

@@ -90,7 +90,6 @@ var metrics = []metric{
 	one("tunnel_requests_passed_on_total", "tunnel_requests_passed_on", "Those that were for a client of another node."),
 	one("compression_saved_bytes_total", "saved_bytes", "Bytes that were not sent, because patches were compressed."),
 	one("beats_total", "beats", "Heartbeats sent to clients."),
-	one("beats_withheld_total", "beats_withheld", "Beats put off, as the node was late for a socket and hardly running."),
 	one("throttled_messages_total", "throttled_messages", "Messages read late, as their socket sent too many."),
 
 	one("queries", "queries", "Open queries, with those in their grace period."),

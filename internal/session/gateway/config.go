@@ -68,9 +68,10 @@ type Config struct {
 	// Alone says that there can be no other node. Its clients get no quick heartbeats, as they have nowhere to go.
 	Alone bool
 	// Node, if set, names this run of the node to the others, with whose peer ports Peers speaks. They then watch each other, and
-	// clients keep spares.
-	Node  string
-	Peers *http.Client
+	// clients keep spares, unless NoSpares is set.
+	Node     string
+	Peers    *http.Client
+	NoSpares bool
 	// Silenced, if set, is told the name of each of those that falls silent. It must not block.
 	Silenced func(node string)
 	// HasPeers, if set, reports whether another node could take this one's clients.
@@ -81,8 +82,7 @@ type Config struct {
 	LockedOut func() bool
 
 	patience patience
-	portable bool                 // read and write as on systems other than Linux
-	timeUsed func() time.Duration // of the processor, by the whole process
+	portable bool // read and write as on systems other than Linux
 }
 
 // Writer is the client of one socket, as its writes need to know it.
@@ -154,7 +154,6 @@ type patience struct {
 	readAheadGap    time.Duration // between looks at the input of a client that waits for admission
 	turn            time.Duration // for a load, after which an idle engine is given another client
 	write           time.Duration // for a client to take writeChunk bytes
-	delayed         time.Duration // for frames to leave a starved node, after which their client is sent elsewhere
 	linger          time.Duration // for a client to read the last message and hang up
 	drain           time.Duration // over which a draining node sends its clients away, at most, if others keep up
 }
@@ -162,7 +161,7 @@ type patience struct {
 var defaultPatience = patience{
 	hello: 10 * time.Second, unauthenticated: time.Second, message: 30 * time.Second, version: 3 * time.Second,
 	epoch: 5 * time.Second, queue: 45 * time.Second, turn: 500 * time.Millisecond, write: 20 * time.Second,
-	linger: 2 * time.Second, drain: 20 * time.Second, readAheadGap: time.Second, delayed: 2 * time.Second,
+	linger: 2 * time.Second, drain: 20 * time.Second, readAheadGap: time.Second,
 	signature: 8 * time.Second,
 }
 

@@ -76,8 +76,8 @@ type Group interface {
 	Close(ids []uint32, heard time.Time) // from when their grace period counts
 	Refresh(claims query.Values)
 	presence.Gates
-	// Overdue reports whether the drop of a closed query is due and has not been sent. Any goroutine may call it.
-	Overdue() bool
+	// Overdue reports whether a closed query's drop has been due for so long, and has not been sent. Any goroutine may call it.
+	Overdue(by time.Duration) bool
 	// Leave is called once, when the socket has closed for any reason.
 	Leave()
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/net/egress"
@@ -17,50 +16,20 @@ const (
 	// An idle socket gets a heartbeat after idleRounds, which are 3 s, and an active one after quickRounds. The client of an
 	// active socket looks for another node after two thirds of the longer time, which leaves a late frame 600 ms.
 	idleRounds, quickRounds = 15, 7
-	// A socket that the node has been late with for over lateRounds gets no heartbeat (starvation.go). To know that when
-	// one is due, the node looks at the socket lookAheadRounds before, or as soon after that as it can.
-	lateRounds, lookAheadRounds = 6, 4
 
 	// longestPassing is how long later frames may pass one that is not urgent.
 	longestPassing = 600 * time.Millisecond
-
-	// A node whose frames leave lateAfter too late is about to be taken for dead by its active clients. It counts as
-	// late for lateFor afterwards, which is the time that it needs to reach them all again.
-	lateAfter = 600 * time.Millisecond
-	lateFor   = 2 * time.Second
 )
-
-// punctuality tells whether a node has lately kept its promise of heartbeats. One that has not refuses spare sockets.
-//
-// Suppose that a node stands still for three seconds, or all nodes do. Each active client then dials a spare, and the
-// kernel queues those connections. If the node took them when it woke, they would overtake its heartbeats, and
-// thousands of clients would drop sockets that are sound, to load their views again on a node that is no better.
-//
-// The heartbeat loop calls note, and any goroutine may call late. Times are uptimes.
-type punctuality struct{ notedAt, lateUntil atomic.Int64 }
-
-func (p *punctuality) note(now, delay time.Duration) {
-	if max(delay, now-time.Duration(p.notedAt.Load())) > lateAfter {
-		p.lateUntil.Store(int64(now + lateFor))
-	}
-	p.notedAt.Store(int64(now))
-}
-
-// late is also true just after a pause of the whole process, before the heartbeat loop has run again.
-func (p *punctuality) late(now time.Duration) bool {
-	return now-time.Duration(p.notedAt.Load()) > lateAfter || now < time.Duration(p.lateUntil.Load())
-}
 
 // heartbeatPlan is how often sockets get heartbeats.
 type heartbeatPlan struct {
 	round       time.Duration
 	quick, idle time.Duration // the longest silence of an active socket, and of an idle one
-	mayBeLate   time.Duration
 }
 
 func newHeartbeatPlan(cfg Config) heartbeatPlan {
 	round := min(cfg.Beat/idleRounds, longestRound)
-	plan := heartbeatPlan{round: round, quick: cfg.Beat * quickRounds / idleRounds, idle: cfg.Beat, mayBeLate: lateRounds * round}
+	plan := heartbeatPlan{round: round, quick: cfg.Beat * quickRounds / idleRounds, idle: cfg.Beat}
 	if cfg.Alone {
 		plan.quick = plan.idle
 	}
@@ -124,11 +93,8 @@ func (l *heartbeatLoop) awaitSlice() bool {
 	now := uptime()
 	l.now, l.ends = time.Now(), now+l.step
 	l.behind.Store(int64(l.cfg.Engine.State().Behind))
-	l.punctuality.note(now, max(now-l.at, l.outbox.Delay()))
-	if l.slice%roundSlices == 0 {
-		l.cpu.noteUsage(l.now, l.cfg.timeUsed())
-	}
-	l.cpu.noteWake(l.now)
+	// A heartbeat waits for this loop and then for a sender. So does the answer to a message, which first waits to be read.
+	l.punctuality.note(now, max(now-l.at, l.load.Delay())+l.outbox.VitalDelay())
 	if l.HasCrowd() {
 		line := l.admission.Counts()
 		cores.Crowded(line.Handshakes + line.Waiting)
@@ -144,7 +110,6 @@ func (l *heartbeatLoop) lookAt(sessions []*session) {
 		if i%fetchedAtOnce == 0 {
 			fetch(sessions[i:min(i+fetchedAtOnce, len(sessions))])
 		}
-		c.socket.OfferAgain()
 		switch due := c.socket.HeartbeatDue(); {
 		case c.credentials.expired(l.now):
 			c.socket.Close(errTokenExpired)
@@ -153,8 +118,6 @@ func (l *heartbeatLoop) lookAt(sessions []*session) {
 		case int((due-l.at)/l.step) < len(l.soon):
 			soon := &l.soon[(l.slice+int((due-l.at)/l.step))%len(l.soon)]
 			*soon = append(*soon, c)
-		case (due-l.at-1)/plan.round <= lookAheadRounds && c.mayCountAsUnserved(due):
-			c.lateness()
 		}
 	}
 }
@@ -176,9 +139,11 @@ func (c *session) behind() time.Duration {
 }
 
 func (l *heartbeatLoop) beat(c *session) {
-	if !c.isUnserved() {
-		c.sendHeartbeat()
+	if l.isLate() {
+		c.reader.input.wakeIfUnread()
 	}
+	c.review()
+	c.sendHeartbeat()
 }
 
 func (c *session) sendHeartbeat() {

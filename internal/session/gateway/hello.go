@@ -280,8 +280,7 @@ func (c *arrival) welcome(hello *protocol.Hello) (*standing, error) {
 	if w.Schema, w.SchemaID = state.schemaFor(hello); hello.Schema == w.SchemaID {
 		w.Schema = nil
 	}
-	if hello.Spare {
-		w.Node = cfg.Node
+	if w.Node = cfg.Node; hello.Spare && !cfg.NoSpares {
 		c.socket.session.cover.Begin()
 	}
 	if c.announced = w.SchemaID; hello.Parts {
@@ -368,10 +367,6 @@ func (c *arrival) recorder(fence record.Fence) func(*patch.Record) {
 		return func(*patch.Record) {}
 	}
 	return func(r *patch.Record) {
-		records.Put(r, fence, func() {
-			if !socket.Unserved() { // any frame counts as a heartbeat
-				socket.Send(&protocol.Stored{Step: r.Position.Step})
-			}
-		})
+		records.Put(r, fence, func() { socket.Send(&protocol.Stored{Step: r.Position.Step}) })
 	}
 }

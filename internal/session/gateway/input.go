@@ -71,17 +71,12 @@ func (in *input) rest() (over func()) {
 	}
 }
 
-// unheard reports whether the client has sent something that has yet to be handled, through no fault of its own. Any
-// goroutine may call it. A starved runtime looks at its timers long before its sockets, so this also wakes the session.
-func (in *input) unheard() bool {
-	if doing := in.doing.Load(); doing != listening {
-		return doing == handling
-	}
-	waits := in.socket.Conn.InputWaits()
-	if waits {
+// wakeIfUnread has the session read what its client has sent, since a starved runtime looks at its timers long before its
+// sockets. Any goroutine may call it.
+func (in *input) wakeIfUnread() {
+	if in.doing.Load() == listening && in.socket.Conn.InputWaits() {
 		in.socket.Wake()
 	}
-	return waits
 }
 
 // buffered reports whether wait would return at once.

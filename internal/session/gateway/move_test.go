@@ -256,9 +256,7 @@ func TestANodeThatHasJustStalledRefusesSpares(t *testing.T) {
 		r.connect(helloOf(1)) // a client that has no socket is still welcome
 		wantAt(stall+lateFor/2, ws.StatusError(503))
 		wantAt(stall+2*lateFor, nil)
-	}, func(cfg *Config) {
-		cfg.timeUsed = func() time.Duration { stallOnce(); return 0 } // the heartbeat loop calls it
-	})
+	}, withSlowLoop(stallOnce))
 }
 
 func helloWithQueries(user, first, n int) *protocol.Hello {

@@ -33,9 +33,6 @@ func (c *arrival) takeSeat(hello *protocol.Hello) *place.Seat {
 	}
 	socket, cover, inviter := c.socket, &c.socket.session.cover, &c.server.spares.inviter
 	return c.server.cfg.Placer.Seat(c.who.User, c.who.Claims, func(p *protocol.Place) bool {
-		if socket.Unserved() { // any frame counts as a heartbeat
-			return false
-		}
 		if cover.Watched() && !inviter.HasRoom() { // the client would drop its spare, and not be invited to dial another
 			return false
 		}

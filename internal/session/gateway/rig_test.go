@@ -73,7 +73,7 @@ type joined struct {
 	presence.Gates // these tests enter no room
 	Arrival
 	left       chan struct{}
-	overdue    atomic.Bool
+	dropDue    atomic.Pointer[time.Time]
 	closeHeard atomic.Pointer[time.Time]
 
 	mu     sync.Mutex
@@ -104,7 +104,7 @@ func startRig(t testing.TB, l net.Listener, tune []func(*Config)) *rig {
 		History: func() follow.History { return *r.history.Load() }, ConfirmEpoch: r.confirmEpoch,
 		Beat: time.Hour, Grace: 30 * time.Second, Log: slog.New(slog.DiscardHandler), patience: defaultPatience,
 	}
-	cfg.patience.delayed, cfg.patience.signature = time.Hour, time.Hour // a busy machine must not end a socket
+	cfg.patience.signature = time.Hour // a busy machine must not end a socket
 	for _, change := range tune {
 		change(&cfg)
 	}
@@ -182,8 +182,11 @@ func (g *joined) note(call any) {
 }
 
 func (g *joined) Open(queries []protocol.Query) { g.note(queries) }
-func (g *joined) Overdue() bool                 { return g.overdue.Load() }
-func (g *joined) Leave()                        { close(g.left) }
+func (g *joined) Overdue(by time.Duration) bool {
+	due := g.dropDue.Load()
+	return due != nil && time.Since(*due) >= by
+}
+func (g *joined) Leave() { close(g.left) }
 
 func (g *joined) Close(ids []uint32, heard time.Time) {
 	g.closeHeard.Store(&heard)

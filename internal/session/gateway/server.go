@@ -56,7 +56,6 @@ type Server struct {
 	primary     *epochCheck
 	outbox      *egress.Outbox
 	heartbeats  heartbeatPlan
-	cpu         cpuMonitor
 	load        load.Meter
 	poller      *wire.Poller // nil where there is none
 	counters    counters
@@ -94,9 +93,6 @@ func New(cfg Config) *Server {
 	cfg.Beat = cmp.Or(cfg.Beat, 3*time.Second)
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	cfg.patience = cmp.Or(cfg.patience, defaultPatience)
-	if cfg.timeUsed == nil {
-		cfg.timeUsed = cores.TimeUsed
-	}
 	s := &Server{
 		cfg:         cfg,
 		connLimiter: admit.NewConns(cfg.Limits.Connections, cfg.patience.unauthenticated),
@@ -114,8 +110,7 @@ func New(cfg Config) *Server {
 	s.outbox = egress.New(egress.Config{
 		MostWrites: cfg.Limits.FramesPerSecond, PaceLoopback: paceLoopback, BehindProxies: cfg.Limits.Proxies > 0,
 		Portable: cfg.portable, Patience: cfg.patience.write, Passing: min(longestPassing, cfg.Beat/4), MostUnsent: cfg.MostUnsent,
-		Quick: s.heartbeats.quick, Idle: s.heartbeats.idle,
-		Starved: &s.cpu.starved, MostDelayed: cfg.patience.delayed, ErrStarved: errStarved,
+		Quick: s.heartbeats.quick, Idle: s.heartbeats.idle, Late: s.isLate,
 	})
 	s.admission = admit.New(admit.Config{
 		Cores: cores.Most(), Loading: cfg.Limits.Loading, Waiting: cfg.Limits.Waiting,

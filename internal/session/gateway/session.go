@@ -36,7 +36,6 @@ type session struct {
 	visitor      *presence.Visitor
 	verification *verification // as in the arrival
 	askedAt      atomic.Int64  // when it was last asked to move, as an uptime; 0 if never
-	servedAt     atomic.Int64  // when lateness last found that it was owed nothing, likewise
 
 	cover spare.Cover
 	kept  *kept // nil unless the socket is a spare that watches another node
@@ -242,9 +241,7 @@ func (c *session) handle(text []byte, heard time.Time) error {
 	case *protocol.Watched:
 		c.cover.Answer(c.server.spares.watcher.Peer(m.By))
 	case *protocol.Ping:
-		if !c.server.cpu.starved.Load() {
-			c.sendHeartbeat()
-		}
+		c.sendHeartbeat()
 	case *protocol.Compare:
 		c.compare(m)
 	case *protocol.Verified:

@@ -26,10 +26,7 @@ func simulated(t *testing.T, test func(*testing.T, *rig), tune ...func(*Config))
 		undo = clock.Simulate(time.Now().Add(-time.Hour))
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // for goroutines that end at their next timer
 		network := &memoryListener{conns: make(chan net.Conn, 4096), closed: make(chan struct{})}
-		defaults := func(cfg *Config) {
-			cfg.portable, cfg.patience.delayed = true, defaultPatience.delayed
-			cfg.timeUsed = uptime // one busy core
-		}
+		defaults := func(cfg *Config) { cfg.portable = true }
 		r := startRig(t, network, append([]func(*Config){defaults}, tune...))
 		r.dialTCP = network.dial
 		test(t, r)

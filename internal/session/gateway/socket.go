@@ -62,7 +62,7 @@ func (s *socket) judgeSession() {
 	s.Close(c.server.cfg.JudgeSession(s.ctx, Writer{Schema: c.server.schema}, c.credentials.claims.Load().(query.Values)))
 }
 
-func (s *socket) Unserved() bool { return s.session.isUnserved() }
+func (s *socket) Review() { s.session.review() }
 
 // Closed interrupts the session.
 func (s *socket) Closed() {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,9 @@ const (
 	restBeats, spareBeats = 3, 8
 	// A client has a tenth of a beat to hear from a node that is said to be silent. A spare may speak no more often.
 	headStartsInBeat = 10
+	// A dialed spare waits for a slow node for no longer than this. Its client has by then all but given up the silent socket,
+	// and one that moves by that dial has not yet given up the dial.
+	longestHold = 2500 * time.Millisecond
 )
 
 var errNoSpare = admit.Overloaded(fullRetry, "this node would serve the client no better")
@@ -40,7 +44,7 @@ func (s *Server) startSpares() {
 	sp.watcher = watch.New(s.ctx, watch.Config{
 		Self: cfg.Node, Beat: cfg.Beat, Client: cfg.Peers,
 		Status: func() watch.Status {
-			return watch.Status{Room: s.keepsSpares(), Crowd: s.HasCrowd(), Late: s.punctuality.late(uptime())}
+			return watch.Status{Room: s.keepsSpares(), Crowd: s.HasCrowd(), Late: s.isLate()}
 		},
 		Fresh: func() bool { state := cfg.Engine.State(); return state.Ready && state.Behind < cfg.Beat*2/5 },
 		Silenced: func(p *watch.Peer) {
@@ -70,7 +74,9 @@ func (s *Server) refuseSpare(w http.ResponseWriter, r *http.Request) (watched *w
 		refused = watched == nil || !watcher.Outlives(watched) || !s.keepsSpares()
 	case query.Has(protocol.SpareQuery):
 		left := watcher.Peer(query.Get(protocol.SpareQuery))
-		watcher.AwaitGrace(r.Context(), left)
+		held, cancel := context.WithTimeout(r.Context(), longestHold)
+		watcher.AwaitSlow(held, left)
+		cancel()
 		refused = !s.replaces(left)
 	}
 	if refused {
@@ -84,13 +90,14 @@ func (s *Server) refuseSpare(w http.ResponseWriter, r *http.Request) (watched *w
 func (s *Server) replaces(left *watch.Peer) bool {
 	state := s.cfg.Engine.State()
 	return !state.Overloaded && s.sessions.hasRoom() && s.whyNotReady(state) == "" &&
-		(left.Silent() || !s.punctuality.late(uptime()))
+		(left.Silent() || !s.isLate())
 }
 
 // keepsSpares leaves some files over, so that the coming and going of clients evicts none.
 func (s *Server) keepsSpares() bool {
 	connections, _, _ := s.connLimiter.Counts()
-	return int(connections) < s.sessions.limit-s.sessions.limit/64 && !s.HasCrowd() && s.replaces(nil)
+	hasFiles := int(connections) < s.sessions.limit-s.sessions.limit/64
+	return !s.cfg.NoSpares && hasFiles && !s.HasCrowd() && s.replaces(nil)
 }
 
 // kept is a session's state for as long as it is a spare that watches.
@@ -158,10 +165,12 @@ var pingText, _ = protocol.Marshal(&protocol.Ping{})
 func (c *session) answerPing(k *kept) {
 	defer k.answering.Store(false)
 	s, watched := c.server, k.entry.Watches
+	// While the other node is slow there is no answer, which would cost the client either its socket or its spare.
+	s.spares.watcher.AwaitSlow(c.socket.ctx, watched)
 	if watched.Silent() {
 		pause(c.socket.ctx, s.cfg.Beat/headStartsInBeat)
+		s.spares.watcher.AwaitSlow(c.socket.ctx, watched)
 	}
-	s.spares.watcher.AwaitGrace(c.socket.ctx, watched)
 	if s.replaces(watched) {
 		s.spares.table.Send(k.entry, &protocol.Ready{})
 	} else {
@@ -183,10 +192,10 @@ func (s *socket) Evict() {
 }
 
 // mayRest returns how long the socket may be silent while its client is not in use, or 0 if it needs quick heartbeats. Those
-// serve only to go elsewhere sooner. A starved node sends them anyway, since its pulses may well go on.
+// serve only to go elsewhere sooner.
 func (c *session) mayRest() time.Duration {
 	switch s := c.server; {
-	case s.spares.watcher == nil || !c.cover.Begun() || s.cpu.starved.Load():
+	case s.spares.watcher == nil || !c.cover.Begun():
 	case c.cover.Watched():
 		return restBeats * s.cfg.Beat
 	case s.spares.watcher.Alone():
@@ -195,17 +204,17 @@ func (c *session) mayRest() time.Duration {
 	return 0
 }
 
-// MayRest is false while the client is throttled, since the node would not hear that it is in use.
+// MayRest is false unless the socket is being read, since the node would not hear that the client is in use.
 func (s *socket) MayRest(rest time.Duration) (behind time.Duration, may bool) {
 	c := s.session
-	return c.behind(), c.mayRest() == rest && c.reader.input.doing.Load() != resting
+	return c.behind(), c.mayRest() == rest && c.reader.input.doing.Load() == listening
 }
 
 // Cover is that of a spare.Client, like the next two.
 func (c *session) Cover() *spare.Cover { return &c.cover }
 
 func (c *session) Invite() bool {
-	if !c.socket.Patched() || c.isAskedToMove() || c.server.cpu.starved.Load() {
+	if !c.socket.Patched() || c.isAskedToMove() || c.server.isLate() {
 		return false
 	}
 	c.server.spares.invited.Add(1)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -18,16 +19,20 @@ import (
 // watching makes the rig one of two nodes. The other is called "peer", and only sends pulses, until it is killed.
 func watching(t *testing.T, test func(t *testing.T, r *rig, kill func()), tune ...func(*Config)) {
 	pulses := new(pulseSource)
+	pulses.watchedBy(t, func(t *testing.T, r *rig) { test(t, r, pulses.kill) }, tune...)
+}
+
+func (s *pulseSource) watchedBy(t *testing.T, test func(*testing.T, *rig), tune ...func(*Config)) {
 	simulated(t, func(t *testing.T, r *rig) {
 		r.Watcher().Know("peer", "http://peer", false)
 		time.Sleep(time.Second)
-		test(t, r, pulses.kill)
+		test(t, r)
 	}, append(tune, func(cfg *Config) {
-		cfg.Node, cfg.Peers, cfg.Beat = "self", &http.Client{Transport: pulses}, 3*time.Second
+		cfg.Node, cfg.Peers, cfg.Beat = "self", &http.Client{Transport: s}, 3*time.Second
 	})...)
 }
 
-type pulseSource struct{ dead atomic.Bool }
+type pulseSource struct{ dead, late atomic.Bool }
 
 func (s *pulseSource) kill() { s.dead.Store(true) }
 
@@ -37,7 +42,7 @@ func (s *pulseSource) RoundTrip(r *http.Request) (*http.Response, error) {
 	go func() {
 		for err := error(nil); err == nil && pause(r.Context(), 200*time.Millisecond); {
 			if !s.dead.Load() {
-				_, err = io.WriteString(pulses, `{"room":true}`+"\n")
+				_, err = fmt.Fprintf(pulses, `{"room":true,"late":%v}`+"\n", s.late.Load())
 			}
 		}
 	}()

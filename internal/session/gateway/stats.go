@@ -7,7 +7,6 @@ import (
 
 type counters struct {
 	receivedMessages, receivedBytes            atomic.Int64
-	withheld                                   atomic.Int64
 	beats, movesAsked, prepared, sparesRefused atomic.Int64
 	steered, sentOn, sentHome, earlyHellos     atomic.Int64
 	handshakesSkipped                          atomic.Int64
@@ -47,7 +46,6 @@ func (s *Server) Stats() map[string]int64 {
 		"spares_alarmed":          s.spares.alarms.Load(),
 		"spares_used":             s.spares.used.Load(),
 		"clients_watched":         s.spares.inviter.Watched.Load(),
-		"beats_withheld":          c.withheld.Load(),
 		"early_hellos":            c.earlyHellos.Load(),
 		"joined_by_reset":         c.resets.Load(),
 		"resumed_by_record":       c.fromRecord.Load(),

@@ -1,4 +1,4 @@
-// Package watch tells a node within a second and a half that another has fallen silent.
+// Package watch tells a node within a second and a half that another has fallen silent, and meanwhile that it is slow.
 //
 // Each node sends each other one a pulse five times a second, over a connection of its own to that node's peer port
 // (pulse.go). The log is not involved, since its servers may be on the very machine that has died.
@@ -8,6 +8,9 @@
 //   - Time in which the watcher stood still is not counted.
 //   - A pulse names the nodes that its sender hears, so a broken link between two nodes silences neither.
 //   - A watcher that hears no other machine, and has no news from Postgres either, is itself cut off.
+//
+// A client whose socket is silent cannot tell a dead node or path from a slow node, and only the first two are worth
+// leaving. So its race waits while its node is slow: that node says that it is late, or its pulse is.
 //
 // Any goroutine may use a Watcher or a Peer.
 package watch
@@ -27,11 +30,12 @@ import (
 // Times are in pulses, of which a heartbeat's interval has fifteen.
 const (
 	pulsesInBeat = 15
-	// A node that has missed a pulse is stalled. It is silent after silentPulses, which a standstill of a second stays short of.
-	stalledPulses, silentPulses = 2.5, 7.5
-	// The clients of a stalled node wait for it until gracePulses after it was last heard, which is what they have been promised.
+	// A pulse is overdue after overduePulses, and a node that has missed one is stalled. It is silent after silentPulses, which a
+	// standstill of a second stays short of.
+	overduePulses, stalledPulses, silentPulses = 1.25, 2.5, 7.5
+	// One that only others hear counts as slow until gracePulses after its last pulse. After that, the link to it is to blame.
 	gracePulses = 10
-	// One that was silent and is back has catchUpPulses to reach its clients.
+	// One that was stalled and is back has catchUpPulses to reach its clients.
 	catchUpPulses = 5
 	// forgetPulses is ten minutes. A node that comes back later reports itself again.
 	forgetPulses = 3000
@@ -62,14 +66,14 @@ type Peer struct {
 	alive, silent atomic.Bool // neither, while the watcher cannot tell
 
 	// The Watcher's lock guards these. Times are on its clock.
-	near          bool // it is on the watcher's machine
-	status        Status
-	heard         time.Duration // its own last pulse; 0 if there has been none
-	known         time.Duration // when it is last known to have run, by that or by another node's word
-	stalled, late bool          // when it was last judged
-	graceEnds     time.Duration
-	conn          net.Conn // that brought its last pulse
-	stopListen    context.CancelFunc
+	near       bool // it is on the watcher's machine
+	status     Status
+	heard      time.Duration // its own last pulse; 0 if there has been none
+	known      time.Duration // when it is last known to have run, by that or by another node's word
+	caughtUp   time.Duration // when it will have made up for its last stall
+	slow       chan struct{} // nil unless it is; closed when it no longer is
+	conn       net.Conn      // that brought its last pulse
+	stopListen context.CancelFunc
 }
 
 // Alive reports whether the node has been heard of lately. The receiver may be nil.
@@ -159,16 +163,20 @@ func (w *Watcher) countAlive(test func(*Peer) bool) (n int) {
 	return n
 }
 
-// AwaitGrace is for a client that would leave a node. It waits while that node may only have stood still for a moment, and
-// so lets its heartbeats win. It returns at once for a node that is well, silent or nil.
-func (w *Watcher) AwaitGrace(ctx context.Context, p *Peer) {
+// AwaitSlow is for a client that would leave a node. It waits while that node is slow, and so lets its heartbeats win. It
+// returns at once for a node that is well, silent or nil.
+func (w *Watcher) AwaitSlow(ctx context.Context, p *Peer) {
 	if p == nil {
 		return
 	}
 	w.mu.Lock()
-	ends := time.Now().Add(p.graceEnds - w.clock) // not by a later grace, or a node that keeps stalling would never be left
+	slow := p.slow
 	w.mu.Unlock()
-	for !p.Silent() && time.Until(ends) > 0 && clock.Sleep(ctx, min(time.Until(ends), w.gap/4)) {
+	if slow != nil {
+		select {
+		case <-slow:
+		case <-ctx.Done():
+		}
 	}
 }
 
@@ -212,19 +220,24 @@ func (w *Watcher) judge(passed time.Duration, fresh bool) (silenced []*Peer) {
 	return silenced
 }
 
-// judgeOne gives a grace when a node stalls or becomes late. It is late after each stall, which earns it no second grace.
 func (w *Watcher) judgeOne(p *Peer, quiet time.Duration, trusted bool) (silenced bool) {
-	stalled := !w.hears(p)
-	if stalled && !p.stalled || p.status.Late && !p.late && w.clock > p.graceEnds {
-		p.graceEnds = p.heard + w.pulses(gracePulses)
+	alive, unheard := quiet < w.pulses(silentPulses), w.clock-p.heard
+	if p.alive.Store(alive); alive {
+		p.silent.Store(false)
 	}
-	p.stalled, p.late = stalled, p.status.Late
-	alive := quiet < w.pulses(silentPulses)
-	p.alive.Store(alive)
-	if alive && p.silent.Swap(false) {
-		p.graceEnds = w.clock + w.pulses(catchUpPulses)
+	silenced = !alive && trusted && !p.silent.Swap(true)
+	if !w.hears(p) {
+		p.caughtUp = w.clock + w.pulses(catchUpPulses)
 	}
-	return !alive && trusted && !p.silent.Swap(true)
+	lags := p.status.Late || unheard > w.pulses(overduePulses) || w.clock < p.caughtUp
+	switch slow := lags && !p.Silent() && unheard < w.pulses(gracePulses); {
+	case slow && p.slow == nil:
+		p.slow = make(chan struct{})
+	case !slow && p.slow != nil:
+		close(p.slow)
+		p.slow = nil
+	}
+	return silenced
 }
 
 func (w *Watcher) hears(p *Peer) bool {

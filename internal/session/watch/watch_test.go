@@ -119,7 +119,7 @@ func (c *cluster) want(t *testing.T, silenced string) {
 
 func (c *cluster) grace(watcher, of string) time.Duration {
 	began, w := time.Now(), c.nodes[watcher]
-	w.AwaitGrace(context.Background(), w.Peer(of))
+	w.AwaitSlow(context.Background(), w.Peer(of))
 	return time.Since(began)
 }
 
@@ -160,7 +160,9 @@ func TestAStandstillOfASecondRaisesNoAlarmAndHoldsClientsBack(t *testing.T) {
 
 func TestASecondStandstillHasAGraceOfItsOwn(t *testing.T) {
 	simulated(t, "a1 b1", func(t *testing.T, c *cluster) {
-		c.nodes["b1"].status.Store(&Status{Late: true}) // from the first
+		c.mute("b1")
+		time.Sleep(time.Second)
+		c.setCut(nil)
 		time.Sleep(beat)
 		c.mute("b1")
 		time.AfterFunc(time.Second, func() { c.setCut(nil) })
@@ -170,12 +172,29 @@ func TestASecondStandstillHasAGraceOfItsOwn(t *testing.T) {
 	})
 }
 
-func TestANodeThatIsAlwaysLateHasOnlyOneGrace(t *testing.T) {
-	simulated(t, "a1 b1", func(t *testing.T, c *cluster) {
+func TestClientsWaitForANodeThatIsLateUntilItIsPunctualOrSilent(t *testing.T) {
+	for name, end := range map[string]func(*cluster){
+		"punctual": func(c *cluster) { c.nodes["b1"].status.Store(&Status{}) },
+		"silent":   func(c *cluster) { c.mute("b1") },
+	} {
+		simulated(t, "a1 b1", func(t *testing.T, c *cluster) {
+			c.nodes["b1"].status.Store(&Status{Late: true})
+			time.Sleep(beat / 10)
+			time.AfterFunc(time.Minute, func() { end(c) })
+			if after := c.grace("a1", "b1") - time.Minute; after < 0 || after > 1550*time.Millisecond {
+				t.Errorf("clients went on %v after it became %s", after, name)
+			}
+		})
+	}
+}
+
+func TestNoClientWaitsForANodeThatOnlyOthersHear(t *testing.T) {
+	simulated(t, "a1 b1 c1", func(t *testing.T, c *cluster) {
 		c.nodes["b1"].status.Store(&Status{Late: true})
-		time.Sleep(beat / 6)
-		if first, later := c.grace("a1", "b1"), c.grace("a1", "b1"); first < time.Second || later != 0 {
-			t.Errorf("clients waited for %v, and then for %v", first, later)
+		time.Sleep(beat)
+		c.setCut(func(from, to string) bool { return from == "b1" && to == "a1" })
+		if time.Sleep(2 * time.Second); c.grace("a1", "b1") > 0 {
+			t.Error("a client was held back by what its node had said before the link broke")
 		}
 	})
 }

@@ -217,6 +217,27 @@ test("a hand-over keeps the old socket until the next node is prepared, and the 
   expect([link.online, ends.length]).toEqual([false, 1]);
 });
 
+test("a slow node is not left while the next is loading", () => {
+  const { link, sockets, first, ends } = live();
+  link.move(undefined);
+  sockets[1]!.onopen!();
+  for (let beats = 0; beats < 3; beats++) {
+    vi.advanceTimersByTime(4500);
+    for (const socket of sockets) socket.onmessage!({ data: '{"type":"beat"}' });
+  }
+  expect([sockets.length, first.closed, ends]).toEqual([2, false, []]);
+  sockets[1]!.onmessage!({ data: '{"type":"prepared"}' });
+  expect([first.closed, link.online, ends]).toEqual([true, true, []]);
+});
+
+test("a silent node is raced once a hand-over has failed, and only the race names it", () => {
+  const { link, sockets } = live();
+  link.node = "mine";
+  link.move(undefined);
+  expect(timeUntil(() => sockets.length === 3)).toBeLessThan(3600);
+  expect(sockets.slice(1).map(({ url }) => new URL(url).search)).toEqual(["?spare", "?spare=mine"]);
+});
+
 test("a silent host's other nodes are passed over for a few dials", () => {
   const { link, sockets, answer } = dial(["a:1", "a:2", "a:3", "b:1", "b:2", "b:3"]);
   const dead = new URL(answer().url).hostname;

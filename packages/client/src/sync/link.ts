@@ -154,7 +154,6 @@ export function newLink(addresses: readonly string[], means: Means, listener: Li
 
   function startRace(): void {
     suspectAt = Infinity;
-    nodes.shun();
     spare.race(!!present?.open);
   }
 

@@ -6,7 +6,8 @@
  * - For a **race**, when the present socket has been silent for suspiciously long, or at an alarm. The spare takes over if it
  *   is ready before that one speaks, so a client whose own network has stalled stays where it is.
  * - For a **hand-over**, when the node has asked the client to move. The spare takes over once the next node has opened the
- *   client's views. If it fails, the client stays until it is asked again.
+ *   client's views. If it fails, the client stays until it is asked again. No race cuts it short: the next node would serve
+ *   the client no sooner, and the present one may only be slow.
  */
 import { attempt } from "../attempt.ts";
 import { DIAL_MS, LONGEST_BEAT_MS, SLOW_DIAL_MS, SPARE_RETRY_MS } from "./limits.ts";
@@ -72,7 +73,8 @@ export function newSpare(nodes: Nodes, owner: () => Owner, events: Events) {
     drop();
     watches = toWatch;
     const at = nodes.suggested(host) ?? nodes.after(1 + (failures % Math.max(nodes.urls.length - 1, 1)));
-    const { node } = owner();
+    // In a hand-over, the next node need not wait to see how the present one is.
+    const node = (watches || spare.racing) && owner().node;
     const purpose = `${watches ? "watch" : "spare"}${node ? `=${encodeURIComponent(node)}` : ""}`;
     // After a refusal, the piece would only lead to the same node again.
     const query = watches && failures ? `?${purpose}` : nodes.place.query(purpose);
@@ -158,8 +160,10 @@ export function newSpare(nodes: Nodes, owner: () => Owner, events: Events) {
       spare.opened();
     },
 
-    /** The spare of a hand-over joins a race, and has won already if it is connected. Two dials must not wait for one machine. */
+    /** Looks again after a hand-over that is under way. Two dials must not wait for one machine. */
     race(presentIsOpen: boolean): void {
+      if (spare.socket && !watches && !spare.racing) return events.raceAgain(performance.now() + SPARE_RETRY_MS);
+      nodes.shun();
       spare.racing = true;
       if (!spare.mayTakeOver) dial(false, !presentIsOpen);
       const { socket } = spare;
@@ -167,8 +171,7 @@ export function newSpare(nodes: Nodes, owner: () => Owner, events: Events) {
         socket!.deadline = performance.now() + SLOW_DIAL_MS;
         socket!.wire.send(PING);
         owner().send(PING);
-      } else if (socket?.open) events.won();
-      else if (socket) keepTurn(socket);
+      } else if (socket) keepTurn(socket);
     },
 
     endRace(): void {

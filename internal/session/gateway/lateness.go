@@ -1,0 +1,54 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/levada-sync/levada/internal/session/admit"
+)
+
+const (
+	// An active client races its socket once a frame is 600 ms late. A node says that it is late from lateAfter on, which leaves
+	// the time for a pulse to tell the other nodes before any such race reaches them. It goes on saying so for lateFor.
+	lateAfter = 250 * time.Millisecond
+	lateFor   = time.Second
+
+	// A client whose closed query is still synced so long after its grace period is let go, which ends the query too.
+	mostOverdue = 3 * time.Second
+)
+
+var errStarved = admit.Overloaded(admit.LeastRetry, "this node gets too little processor time to drop a closed query")
+
+// punctuality tells whether a node has lately kept its promise of heartbeats. If it has not, a client's silent socket says
+// nothing against the path to it. So other nodes let no client of this one win a race (package watch), and nor does this one.
+//
+// Suppose that a node is slow for three seconds, or all nodes are. Each active client then races its socket. If those
+// races were won, thousands of clients would drop sockets that are sound, to wait in another node's line.
+//
+// The heartbeat loop calls note, and any goroutine may call late. Times are uptimes.
+type punctuality struct{ notedAt, lateUntil atomic.Int64 }
+
+func (p *punctuality) note(now, delay time.Duration) {
+	if max(delay, now-time.Duration(p.notedAt.Load())) > lateAfter {
+		p.lateUntil.Store(int64(now + lateFor))
+	}
+	p.notedAt.Store(int64(now))
+}
+
+// late is also true just after a pause of the whole process, before the heartbeat loop has run again.
+func (p *punctuality) late(now time.Duration) bool {
+	return now-time.Duration(p.notedAt.Load()) > lateAfter || now < time.Duration(p.lateUntil.Load())
+}
+
+func (s *Server) isLate() bool { return s.punctuality.late(uptime()) }
+
+// review comes before a frame of a node that may be starved or stuck. Such a node can still send frames, by which its client
+// stays, while it fails to drop a closed query. Nothing else is a reason to close a socket for the node's own slowness.
+func (c *session) review() {
+	if !c.joined.Load() || !c.group.Overdue(mostOverdue) {
+		return
+	}
+	if s := c.server; s.isLate() || s.connected().Late > lateAfter || s.cfg.Engine.State().Stuck {
+		c.socket.CloseIfFree(errStarved)
+	}
+}

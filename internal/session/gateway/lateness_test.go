@@ -1,0 +1,193 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"runtime/debug"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/levada-sync/levada/internal/net/egress"
+	"github.com/levada-sync/levada/protocol"
+)
+
+func usualBeat(cfg *Config) { cfg.Beat = 3 * time.Second }
+
+// slowEngine keeps the heartbeat loop waiting, which asks for the state in each of its slices.
+type slowEngine struct {
+	Engine
+	wait func()
+}
+
+func (e slowEngine) State() State {
+	if calledBy("awaitSlice") {
+		e.wait()
+	}
+	return e.Engine.State()
+}
+
+func calledBy(function string) bool { return strings.Contains(string(debug.Stack()), function) }
+
+// withSlowLoop has each slice of the heartbeat loop call wait.
+func withSlowLoop(wait func()) func(*Config) {
+	return func(cfg *Config) { cfg.Engine = slowEngine{cfg.Engine, wait} }
+}
+
+// served connects a client, and gives it its first patch.
+func (r *rig) served(user int) (*peer, *joined) {
+	p, g := r.greet(helloOf(user)), receive(r.t, r.joins)
+	must(r.t, p.SetDeadline(time.Time{}))
+	g.Loaded()
+	for g.Socket.SendPatch([]byte("patch"), false); p.frame().Header.OpCode != ws.OpBinary; {
+	}
+	return p, g
+}
+
+// The node is late throughout, and takes a minute to handle a message.
+func TestASlowNodeDoesNotFallSilentToItsClients(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		p, g := r.served(1)
+		g.mu.Lock()
+		g.stuck = true
+		g.mu.Unlock()
+		p.send(&protocol.Token{Token: helloOf(1).Token})
+		g.awaitCalls(t, 1)
+		for began := time.Now(); time.Since(began) < time.Minute; {
+			if silence := elapsed(func() { expect[*protocol.Beat](p) }); silence > r.cfg.Beat*16/10 {
+				t.Fatalf("the client heard nothing for %v", silence)
+			}
+		}
+		if !r.isLate() {
+			t.Error("the node does not say that it is late")
+		}
+	}, usualBeat, withSlowLoop(func() { time.Sleep(40 * time.Millisecond) }))
+}
+
+func TestAStarvedNodeLetsGoOnlyTheClientThatItOwesADrop(t *testing.T) {
+	for name, starve := range map[string]func(*State){
+		"late": func(s *State) { s.Late = time.Second }, "stuck": func(s *State) { s.Stuck = true },
+	} {
+		simulated(t, func(t *testing.T, r *rig) {
+			owed, g := r.served(1)
+			r.served(2)
+			r.change(starve)
+			g.dropDue.Store(new(time.Now()))
+			took := elapsed(func() { skipTo[*protocol.Error](owed) })
+			if closed := r.Stats()["closed_overloaded"]; took < mostOverdue || took > 5*time.Second || closed != 1 {
+				t.Errorf("a %s node closed %d sockets, after %v", name, closed, took)
+			}
+		}, usualBeat)
+	}
+}
+
+// The heartbeat loop stands still, while the senders go on.
+func TestAStarvedNodeSendsNoPatchInPlaceOfAnOverdueDrop(t *testing.T) {
+	var stands atomic.Bool
+	simulated(t, func(t *testing.T, r *rig) {
+		p, g := r.served(1)
+		stands.Store(true)
+		g.dropDue.Store(new(time.Now()))
+		time.Sleep(mostOverdue)
+		g.Socket.SendPatch([]byte("patch"), false)
+		p.expectError(protocol.Overloaded) // which fails at a patch
+		stands.Store(false)
+	}, usualBeat, withSlowLoop(func() {
+		for stands.Load() {
+			time.Sleep(time.Second)
+		}
+	}))
+}
+
+func TestADropThatWaitsForItsClientCostsNoSocket(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		p, g := r.served(1)
+		r.change(func(s *State) { s.Late = time.Second })
+		g.Socket.SendPatch(make([]byte, pipeBytes+egress.BusyBytes), false)
+		g.dropDue.Store(new(time.Now()))
+		time.Sleep(3 * mostOverdue)
+		for p.frame().Header.OpCode != ws.OpBinary {
+		}
+		if time.Sleep(mostOverdue / 2); r.Stats()["closed_overloaded"] > 0 {
+			t.Error("the socket was closed as soon as its client had read")
+		}
+	}, usualBeat)
+}
+
+// Whenever a frame is so late that its client races, the node must have said so for as long as a pulse may take.
+func TestANodeSaysThatItIsLateBeforeAnyClientRaces(t *testing.T) {
+	const pulseTime = 350 * time.Millisecond
+	races := 0
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		simulated(t, func(t *testing.T, r *rig) {
+			p, g := r.served(1)
+			var heardAt atomic.Int64
+			heardAt.Store(int64(uptime()))
+			go func() {
+				for _, err := ws.ReadFrame(p); err == nil; _, err = ws.ReadFrame(p) {
+					heardAt.Store(int64(uptime()))
+				}
+			}()
+			punctualAt, patchedAt := uptime(), uptime()
+			for began := time.Now(); time.Since(began) < 20*time.Second; time.Sleep(10 * time.Millisecond) {
+				synctest.Wait()
+				if !r.isLate() {
+					punctualAt = uptime()
+				}
+				if uptime()-time.Duration(heardAt.Load()) >= 2*time.Second {
+					if races++; uptime()-punctualAt < pulseTime {
+						t.Fatalf("seed %d: it said that it was punctual %v before a race", seed, uptime()-punctualAt)
+					}
+				}
+				if uptime()-patchedAt > 4*time.Second { // which keeps the socket active
+					patchedAt = uptime()
+					g.Socket.SendPatch([]byte("patch"), false)
+				}
+			}
+		}, usualBeat, withSlowLoop(func() {
+			if random.IntN(50) == 0 {
+				time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
+			}
+		}))
+	}
+	if races == 0 {
+		t.Error("no client would have raced")
+	}
+}
+
+func TestNoRaceIsWonAgainstANodeThatIsOnlySlow(t *testing.T) {
+	pulses := new(pulseSource)
+	pulses.watchedBy(t, func(t *testing.T, r *rig) {
+		p := r.keepSpare(1)
+		pulses.late.Store(true)
+		time.Sleep(time.Second)
+		for query, want := range map[string]time.Duration{"spare=peer": longestHold, "spare": 0} {
+			var err error
+			if held := elapsed(func() { _, err = r.upgrade(query) }); held != want || err != nil {
+				t.Errorf("a dial for %q was held for %v, and got %v", query, held, err)
+			}
+		}
+		p.send(&protocol.Ping{})
+		time.AfterFunc(10*time.Second, pulses.kill)
+		if after := elapsed(func() { skipTo[*protocol.Ready](p) }) - 10*time.Second; after < 0 || after > 2*time.Second {
+			t.Errorf("the spare was ready %v after the slow node's death", after)
+		}
+	})
+}
+
+func TestANodeWithoutSparesStillNamesItselfForRaces(t *testing.T) {
+	watching(t, func(t *testing.T, r *rig, _ func()) {
+		hello := helloOf(1)
+		hello.Spare = true
+		welcome := expect[*protocol.Welcome](r.greet(hello))
+		receive(t, r.joins).Socket.SendPatch([]byte("patch"), false)
+		time.Sleep(10 * time.Second)
+		if _, err := r.upgrade("watch=peer"); err == nil || welcome.Node != "self" || r.Stats()["spares_invited"] > 0 {
+			t.Errorf("a spare got %v, after %+v and with %v", err, welcome, r.Stats())
+		}
+	}, func(cfg *Config) { cfg.NoSpares = true })
+}
