@@ -20,7 +20,7 @@ func (p *pass) check() {
 	counts, mentions := make(map[rowVersion]int32, p.result.Rows.Len()), map[string]int32{}
 	name := func(of rows.Row) rowVersion {
 		// Two operators can have the same piece from two versions of its row, since one of them may have ignored the change.
-		if slices.ContainsFunc(p.plan.nodes, func(n *Node) bool { return n.Query.Families != 0 && n.Query.Table.ID == of.Table() }) {
+		if p.plan.keepsPiecesOf(of.Table()) {
 			return rowVersion{of.Table(), 0, string(of.Cells())}
 		}
 		return rowVersion{of.Table(), of.Version(), string(of.Cells())}
@@ -68,6 +68,10 @@ func (p *pass) check() {
 		panic("ivm: a row or a mention is shown, but missing from the result")
 	}
 	p.checkRetained()
+}
+
+func (p *Plan) keepsPiecesOf(table uint32) bool {
+	return slices.ContainsFunc(p.nodes, func(n *Node) bool { return n.Query.Families != 0 && n.Query.Table.ID == table })
 }
 
 // mayBeResting reports whether a row is for a window of an aggregate that keeps nothing but its rows.

@@ -41,6 +41,14 @@ func (r *Result) RetainIn(by *rows.Retainer) {
 	by.Retain(r.Exports...)
 }
 
+// RetainIn keeps all rows that a pass may read through its input, however long it pauses.
+func (in *Input) RetainIn(by *rows.Retainer) {
+	by.Retain(in.Feeds...)
+	for _, change := range in.Steps {
+		change.RetainIn(by)
+	}
+}
+
 // Release ends a Retain.
 func (r *Result) Release() {
 	r.Rows.Release()

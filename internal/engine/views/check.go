@@ -45,6 +45,7 @@ func (r *Registry) Check(uses map[*View]int) {
 		delete(pins, t)
 	}
 	require(len(pins) == 0, "a view has pinned a tick whose snapshot was released")
+	r.audit()
 }
 
 func checkView(v *View) {

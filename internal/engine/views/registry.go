@@ -77,6 +77,7 @@ type Registry struct {
 	router     router
 	activities activities
 	steps      []*step // spare ones
+	audited    int     // views, since the audit last began with the first
 	damage     error
 }
 

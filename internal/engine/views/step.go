@@ -76,10 +76,7 @@ func (v *View) Start() sched.Step {
 	}
 	retainer := v.task.Retainer() // the step may pause, and the view may end meanwhile
 	s.last.RetainIn(retainer)
-	retainer.Retain(s.in.Feeds...)
-	for _, change := range s.in.Steps {
-		change.RetainIn(retainer)
-	}
+	s.in.RetainIn(retainer)
 	s.tick.Snapshot.Retain()
 	retainer.TakeOverOther(s.tick.Snapshot)
 	return s
