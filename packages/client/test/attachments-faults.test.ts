@@ -238,3 +238,33 @@ test("a write that was made before a restore is held, however late its upload en
   expect(await client.keptWrites[0]!.retry().outcome).toEqual({ status: "saved" });
   expect(await savedFiles()).toEqual([photo.key]);
 });
+
+test("no statement runs once a client has closed, though its uploads were reading their files", async () => {
+  const db = new DatabaseSync(":memory:");
+  const [reading, resumed] = [withResolvers<void>(), withResolvers<void>()];
+  let [slow, closed, late] = [false, false, 0];
+  const storage = sqliteStorage(async (sql, params) => {
+    await new Promise(setImmediate);
+    if (slow) await resumed.promise;
+    if (closed) late++;
+    return db.prepare(sql).all(...params);
+  });
+  const reads: Promise<unknown>[] = [];
+  const { client, attach } = load(storage, ({ bytes }) => {
+    if (reads.length === 0) slow = true;
+    reads.push(bytes().catch(() => {}));
+    reading.resolve();
+    return new Promise(() => {});
+  });
+  await client.fetch(q.job);
+  client.setOffline(true);
+  for (let i = 0; i < 3; i++) await attach(randomBytes(2 * PART_BYTES)).queued;
+  client.setOffline(false);
+  await reading.promise;
+  const closing = client.close();
+  resumed.resolve();
+  await closing;
+  closed = true;
+  await Promise.all(reads);
+  expect(late).toBe(0);
+});

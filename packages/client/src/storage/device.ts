@@ -15,6 +15,7 @@ export type Device = ReturnType<typeof newDevice>;
 export function newDevice(driver: StorageDriver, name: string, wiped: () => void) {
   /** The writes of a commit that threw and may stand, until the database has been read again. */
   const doubted = new Set<string>();
+  const running = new Set<Promise<unknown>>();
   let db: StorageDatabase | undefined;
   let opening: Promise<StorageDatabase> | undefined;
   let mayOpen = true;
@@ -47,7 +48,15 @@ export function newDevice(driver: StorageDriver, name: string, wiped: () => void
   }
 
   /** `work` may run twice, also after a commit that stands. */
-  async function run<T>(mode: TransactionMode, work: Work<T>): Promise<T> {
+  function run<T>(mode: TransactionMode, work: Work<T>): Promise<T> {
+    const result = runOrReopen(mode, work);
+    const forget = () => running.delete(result);
+    running.add(result);
+    result.then(forget, forget);
+    return result;
+  }
+
+  async function runOrReopen<T>(mode: TransactionMode, work: Work<T>): Promise<T> {
     if (db && !isCleared) {
       try {
         return await db.transaction(mode, work);
@@ -105,6 +114,15 @@ export function newDevice(driver: StorageDriver, name: string, wiped: () => void
 
     /** After a logout, opening the database again would make it anew. */
     stop: () => void (mayOpen = false),
+
+    /** Closes it for good, and waits for the transactions that have been asked for. */
+    async end(): Promise<void> {
+      mayOpen = false;
+      do {
+        close();
+        await Promise.allSettled(running);
+      } while (db); // one of them was opening it
+    },
 
     /** Runs `work` that only deletes. At its quota, Firefox allows that just in the transaction after one that it refused. */
     delete: <T>(work: Work<T>) =>

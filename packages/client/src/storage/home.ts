@@ -214,8 +214,7 @@ export function newHome(
       await dropping;
       if (rows === "outdated") await forgetRows();
       clearTimeout(timer);
-      device?.stop();
-      device?.close();
+      await device?.end();
     },
 
     /** Whether the device may have a write, though storing it failed. */
