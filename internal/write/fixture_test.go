@@ -28,6 +28,7 @@ CREATE TABLE levada.meta AS SELECT 1 AS version, '' AS applied;
 CREATE TABLE levada.seal AS SELECT '0' AS generation, true AS first;
 CREATE FUNCTION levada.expect_tables(may_be_gone boolean) RETURNS boolean RETURN true;
 CREATE FUNCTION levada.expect_answers() RETURNS boolean RETURN true;
+CREATE FUNCTION levada.expect_no_questions() RETURNS boolean RETURN true;
 CREATE FUNCTION levada.legible(text) RETURNS boolean RETURN true;
 CREATE FUNCTION levada.expect_no_restorer() RETURNS boolean RETURN true;
 CREATE FUNCTION levada.expect_sealed(regclass) RETURNS boolean RETURN true;

@@ -378,6 +378,9 @@ func (w *Writer) reject(ctx context.Context, t ticket, why *protocol.Error, a at
 	if err := w.logQuotas.payForRejection(ctx, t, why); err != nil {
 		return outcome{retry: err}
 	}
+	if why.Code == protocol.Mutator && why != unclaimed {
+		a.statements = append(a.statements, ofLedger(ledger.Statement{SQL: "SELECT levada.expect_no_questions()"}))
+	}
 	a.statements, a.history = append(a.statements, ofLedger(t.Reject(why))), t.History
 	r := w.pool.run(ctx, a)
 	if untranslatable(r.err) {

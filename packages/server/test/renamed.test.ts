@@ -2,6 +2,7 @@
 import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
 import { levada } from "../../client/test/restores.ts";
+import { sql } from "../src/index.ts";
 import { startHandler } from "./handle.ts";
 import { startWorldWithBackend } from "./world-backend.ts";
 
@@ -28,6 +29,24 @@ test("a mutator that uses a table in which a name has passed on waits for the op
   await levada(rig, "apply", "--reassign", "job.hours", "--reassign", "job.miles");
   expect((await mutate(work)).outcome).toBe("done");
   expect(await rig.saved("SELECT job::text FROM job")).toEqual(["(1,1,3)"]);
+});
+
+test("a mutator is not rejected for what it finds under a name that has passed on", async () => {
+  const ddl = "CREATE TABLE job (id int PRIMARY KEY, state text); INSERT INTO job VALUES (1, 'open')";
+  async function close(tx: any) {
+    const [job] = await sql(tx, "SELECT state FROM job");
+    if (job?.state !== "open") throw new Error("it is not open");
+    await sql(tx, "UPDATE job SET state = 'closed'");
+  }
+  const { rig, q, connect, answered } = await startWorldWithBackend(ddl, ["job"], { close });
+  const client = connect({ mutators: { close() {} } });
+  await client.fetch(q.job.select("id"));
+  await rig.sql("ALTER TABLE job RENAME state TO status; ALTER TABLE job ADD state text DEFAULT 'TX'");
+  const { outcome } = client.mutate.close();
+  await Promise.race([outcome, expect.poll(() => answered.length).toBeGreaterThan(1)]);
+  await rig.sql("ALTER TABLE job RENAME state TO region; ALTER TABLE job RENAME status TO state");
+  expect(await outcome).toMatchObject({ status: "saved" });
+  expect(await rig.saved("SELECT state FROM job")).toEqual(["closed"]);
 });
 
 /** Queues a mutator and a write to its new row, renames the table, and releases the backend. */

@@ -52,3 +52,15 @@ begin
       'a migration has given a name in a table that this mutator uses to something else; see levada status';
   end if;
 end $$;
+
+-- A mutator that has failed has no locks left to tell which tables it used. So none is rejected while any question is open.
+create or replace function levada.expect_no_questions() returns void
+language plpgsql set search_path = pg_catalog, pg_temp set enable_seqscan = on set jit = off as $$
+begin
+  if exists (select from levada.unanswered) or not levada.triggered() and exists (
+    select from levada.synced where name <> 'levada.ledger' and note->'wanted' <> 'null' and levada.may_have_passed(note->'names'))
+  then
+    raise lock_not_available using message =
+      'a mutator has failed, perhaps since a migration has given a name to something else; see levada status';
+  end if;
+end $$;
