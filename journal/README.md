@@ -1018,7 +1018,6 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3181](3181-where-a-page-ends.md) Where a page ends
 - [3182](3182-a-write-is-its-key.md) A write by HTTP is its key
 - [3220](3220-a-foreign-key-proves-nothing.md) A foreign key proves nothing about a new row
-- [3140](3140-one-queue-in-one-order.md) One queue, in one order
 - [3200](3200-only-the-app-rejects-a-mutator.md) Only the app rejects a mutator
 - [3201](3201-which-columns-an-orm-uses.md) Which columns an ORM uses
 - [3202](3202-the-last-look-and-the-commit.md) The last look and the commit

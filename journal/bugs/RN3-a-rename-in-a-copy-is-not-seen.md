@@ -1,13 +1,15 @@
-# RN3. A rename in a table's copy is not seen (open)
+# RN3. A rename in a table's copy was not seen (open without event triggers)
 
 **Found by.** Its author, while mending RVB7, and an independent tester of the repairs to names.
 
 **How it showed.** Two columns were swapped in the copy that then replaced their table, and nobody was asked. Without event triggers, a column that was renamed in the transaction that replaced its table lost its former name. The tester also saw that between a restore and `resume`, and in three of six runs just after an upgrade and a restore, for which no cause is known.
 
-**Cause.** A copy has other column numbers, so it takes over by names. Levada does not watch a table before it is synced, and a poll sees only a transaction's end.
+**Cause.** A copy has other column numbers, so it took over by names. Levada did not watch a table before it was synced, and a poll sees only a transaction's end.
 
-**Fix.** None yet. If the copy's columns are in another order, the rules that read them close until an apply.
+**Fix.** The event trigger runs with the snapshot from before its command, so it can read a renamed column's former name. It keeps that for tables that are not synced, and a copy takes over by those first names. So do exclusions and hidden families. A poll reads the renames from the original, if that is still there.
 
-**Tests.** `known_copies_test.go`, which is expected to fail.
+**What failed.** If one transaction renames in both tables, the copy's renames may repeat the original's, and two swaps would cancel. That case goes by present names. To have a poll ask about every name in another order stopped an ordinary copy that was written by hand, and was undone. No poll can see a rename whose table is dropped in the same transaction: the catalog ends just as if one column had been dropped from the copy and another added.
 
-**Cost.** None.
+**Tests.** `copies_test.go`. `known_copies_test.go` has what is left, and is expected to fail.
+
+**Cost.** One row for each renamed column of a table that is not synced. With event triggers, a copy that only reorders its columns no longer closes the rules.

@@ -118,29 +118,6 @@ func TestTheMigrationsOfCommonToolsAskOnlyIfANameHasPassedOn(t *testing.T) {
 	}
 }
 
-func TestNamesThatPassOnAreSeenThroughACopy(t *testing.T) {
-	t.Parallel()
-	const (
-		swap   = "alter table @ rename owner to t; alter table @ rename report to owner; alter table @ rename t to report;"
-		shadow = "create table shadow (like job including all); insert into shadow table job;"
-		turn   = "alter table job rename to old; alter table shadow rename to job"
-	)
-	for asks, migration := range map[string]string{
-		"job.owner job.report": strings.ReplaceAll(swap, "@", "job") + shadow + turn,
-		"":                     shadow + strings.ReplaceAll(swap, "@", "shadow") + turn,
-	} {
-		t.Run(asks, func(t *testing.T) {
-			t.Parallel()
-			f := harness.FollowOwnServer(t, true, jobDDL, jobTables)
-			f.Exec(migration)
-			f.Verify()
-			if _, broken := permit.RulesOf(f.Schema); strings.Join(questions(f), " ") != asks || broken == nil {
-				t.Errorf("it asks about %v, and of the rules it says %v", questions(f), broken)
-			}
-		})
-	}
-}
-
 func TestARuleOnARenamedLabelStaysClosedWhenItsColumnBecomesText(t *testing.T) {
 	tables := []pg.Table{{Name: "job", Rules: json.RawMessage(`{"read": ["status", "!=", "done"]}`)}}
 	harness.EachWayOfNoting(t, jobDDL, tables, func(f *harness.Fixture) {

@@ -22,9 +22,9 @@ language sql immutable set search_path = pg_catalog, pg_temp
 return (select coalesce(jsonb_object_agg(name, name), '{}') from jsonb_array_elements_text(names) name);
 
 -- Takes an object whose keys are columns of one shape, and gives each entry its column's name in the next. A column is
--- followed by its number, or by its name if the table is another. Both shapes must be of one catalog: see levada.renumbered.
+-- followed by its number, or into a copy (48-copies.sql). Both shapes must be of one catalog: see levada.renumbered.
 create or replace function levada.follow(entries jsonb, was jsonb, shape jsonb) returns jsonb
-language sql immutable set search_path = pg_catalog, pg_temp
+language sql stable set search_path = pg_catalog, pg_temp
 return coalesce(case when was->'oid' = shape->'oid'
   then (
     select jsonb_object_agg(later->>'name', entries->(earlier->>'name'))
@@ -32,13 +32,14 @@ return coalesce(case when was->'oid' = shape->'oid'
     join jsonb_path_query(shape, '$.columns[*]') later on later->'number' = earlier->'number'
     where entries ? (earlier->>'name'))
   else (
-    select jsonb_object_agg(c->>'name', entries->(c->>'name')) from jsonb_path_query(shape, '$.columns[*]') c
-    where entries ? (c->>'name')) end, '{}');
+    select jsonb_object_agg(value, entries->key)
+    from jsonb_each_text(levada.names_in_copy(jsonb_path_query_array(was, '$.columns[*].name'), (shape->>'oid')::oid, shape->'columns'))
+    where entries ? key) end, '{}');
 
 -- For each column family with a read rule that is still wanted as it was, the other names that its values have in the
 -- table's next shape: those of its renamed columns, and of a column that was computed from them and no longer is.
 create function levada.strayed(last jsonb, was jsonb, wanted jsonb, shape jsonb) returns jsonb
-language sql immutable set search_path = pg_catalog, pg_temp as $$
+language sql stable set search_path = pg_catalog, pg_temp as $$
   select jsonb_agg(jsonb_build_object('family', family, 'names', names))
   from jsonb_path_query(last, '$.wanted.rules.families[*] ? (exists(@.read)).columns') family,
     lateral (

@@ -41,7 +41,7 @@ begin
   return (object < (select indexrelid from pg_index where indrelid = to_regclass('levada.ledger') and indisprimary)) is not false;
 end $$;
 
--- The next name of each part of a roll, by its last one. Another table or enum, such as a copy, takes over by names.
+-- The next name of each part of a roll, by its last one. Another enum takes over by names, and another table as a copy.
 --
 -- "moved" says that the roll is from another catalog. pg_upgrade keeps OIDs and numbers. A dump's restore numbers the parts
 -- in their order, and may happen to give the same OID.
@@ -53,6 +53,8 @@ declare
   highest constant int := (select max(number) from unnest(numbers) number);
   by_number boolean := was->'oid' = now->'oid';
   by_place boolean := false;
+  originals constant jsonb := jsonb_path_query_array(was, '$.parts[*].name');
+  in_copy jsonb := levada.name_map(originals);
 begin
   if moved then
     select by_number and count(*) filter (where l->'number' = e->'number') >= count(*) filter (where l->'number' = to_jsonb(place))
@@ -62,10 +64,13 @@ begin
     join jsonb_array_elements(now->'parts') l on l->'name' = e->'name';
     by_place := not by_number and (was->'oid' = now->'oid' or levada.is_restored((now->>'oid')::oid));
   end if;
+  if (by_number or by_place) is not true and levada.knows_copy(was) then
+    in_copy := levada.names_in_copy(originals, (now->>'oid')::oid, now->'parts');
+  end if;
   return (
     select coalesce(jsonb_object_agg(e->>'name', l->'name'), '{}')
     from jsonb_array_elements(was->'parts') with ordinality earlier(e, place) join jsonb_array_elements(now->'parts') l
-      on case when by_number then e->'number' when by_place then to_jsonb(place) else e->'name' end
+      on case when by_number then e->'number' when by_place then to_jsonb(place) else in_copy->(e->>'name') end
         = l->case when by_number or by_place then 'number' else 'name' end
     -- A name that is still there can at worst raise a question. One that has gone needs more proof: a dump's notes may lack a
     -- migration, and a gap that has stayed may be that of a column which was dropped after the restore.
@@ -88,16 +93,16 @@ begin
     from jsonb_each_text(pending->'trail'), levada.successors(pending, now, false) step where step ? value);
 end $$;
 
--- The names that a copy has in another order than its original. No note shows a swap of names that was made in the copy.
-create or replace function levada.reordered(was jsonb, now jsonb) returns jsonb
-language plpgsql immutable set search_path = pg_catalog, pg_temp as $$
+-- What a poll has in place of that last note: the original's roll, if the original has outlasted its copy's arrival.
+create or replace function levada.roll_of_original(was jsonb) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
+declare
+  now constant jsonb := jsonb_build_object('oid', was->'origin', 'parts', (
+    select jsonb_agg(jsonb_build_object('name', attname, 'number', attnum) order by attnum) from pg_attribute
+    where attrelid = (was->>'origin')::oid and attnum > 0 and not attisdropped and levada.legible(attname)));
 begin
-  return (
-    select coalesce(jsonb_agg(name), '[]') from (
-      select e->'name', rank() over (order by place) <> rank() over (order by l->'number')
-      from jsonb_array_elements(was->'parts') with ordinality earlier(e, place)
-      join jsonb_array_elements(now->'parts') l on l->'name' = e->'name') common(name, has_moved)
-    where has_moved);
+  return case when now->'parts' <> 'null' then
+    now || jsonb_build_object('trail', levada.successors(was || jsonb_build_object('oid', was->'origin'), now, false)) end;
 end $$;
 
 -- A table's shape from another catalog, with the OID and the numbers that it has in this one.

@@ -203,6 +203,7 @@ begin
     where case when note->'place' <> place then levada.table_of_key(note->'names') is null else not levada.is_table(relation) end;
     insert into levada.departed values (owner, jsonb_build_object('names', committed, 'place', place))
     on conflict (relation) do update set note = excluded.note;
+    delete from levada.first_names where relation = owner;
   end if;
   if not shape ? 'columns' then
     return coalesce(pending, committed);
@@ -213,9 +214,10 @@ begin
   now := levada.columns_roll(shape);
   origin := coalesce(was->'origin', was->'oid');
   pending := case when pending->'origin' = origin then pending end;
-  successors := levada.successors_since(was, pending, now, moved);
+  successors := levada.successors_since(was, case when was ? 'origin' and committed->'place' = place and not levada.triggered()
+    then levada.roll_of_original(was) else pending end, now, moved);
   now := levada.next_roll(was, now, successors, (wanted->>'name') || '.', answers);
-  if was ? 'origin' and answers is null then
+  if was ? 'origin' and answers is null and not levada.knows_copy(pending) then
     now := jsonb_set(now, '{replaced}', now->'replaced' || levada.reordered(was, now));
   end if;
   return now || jsonb_build_object(

@@ -512,6 +512,7 @@ begin
   perform levada.report_command(event, tag, pg_current_snapshot());
   names := levada.take_event(event, tag);
   begin
+    perform levada.note_first_names() where event = 'ddl_command_end' and tag = 'ALTER TABLE';
     if event = 'ddl_command_end' and names <> '{}' then
       names := case when not levada.add_partition(names) then names end;
     end if;

@@ -1,0 +1,62 @@
+-- A table that takes a synced one's place is a copy of it, whose columns have other numbers. A tool such as pg-osc makes the copy
+-- with the original's names, and migrates it before it is synced. So the event triggers keep the name that a column of a table
+-- which is not synced had before its first rename.
+create table if not exists levada.first_names (
+  relation oid,
+  number   int,
+  name     text not null,
+  place    jsonb not null, -- the levada.catalog_name under which the OID holds
+  primary key (relation, number)
+);
+
+create or replace function levada.keep_first_name(of_table oid, of_number int, former text) returns void
+language plpgsql set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off as $$
+begin
+  if levada.reads_afresh() then -- a scan would conflict with other SERIALIZABLE migrations
+    delete from levada.first_names where ctid = any (array(
+      select ctid from levada.first_names where place <> levada.catalog_name() or not levada.is_table(relation) for update skip locked));
+  end if;
+  insert into levada.first_names values (of_table, of_number, former, levada.catalog_name()) on conflict do nothing;
+end $$;
+
+-- It is stable, so it reads the catalog as that was when the command began.
+create or replace function levada.note_first_names() returns void
+language plpgsql stable set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off as $$
+begin
+  perform levada.keep_first_name(attrelid, attnum, attname)
+  from pg_event_trigger_ddl_commands() join pg_attribute on (attrelid, attnum) = (objid, objsubid)
+  where object_type = 'table column' and schema_name <> 'pg_temp' and levada.legible(attname)
+    and (select true from levada.watched where relation = objid limit 1) is null;
+end $$;
+
+-- The name of each of the original's columns in a copy, as far as renames have been seen. "parts" has the copy's names and numbers.
+create or replace function levada.names_in_copy(originals jsonb, copy oid, parts jsonb) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off as $$
+declare
+  renamed constant jsonb := (
+    select coalesce(jsonb_object_agg(f.name, p->'name'), '{}')
+    from jsonb_array_elements(parts) p join levada.first_names f on (relation, number) = (copy, (p->>'number')::int)
+    where place = levada.catalog_name() and originals ? f.name);
+begin
+  return levada.name_map(jsonb_path_query_array(parts, '$[*].name')) - array(select value from jsonb_each_text(renamed)) || renamed;
+end $$;
+
+-- Whether a copy's renames are known, given the original's roll. If this transaction has renamed in the original too, nothing
+-- tells whether the copy's repeat those.
+create or replace function levada.knows_copy(original jsonb) returns boolean
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return levada.triggered() and not exists (select from jsonb_each_text(original->'trail') where key <> value);
+end $$;
+
+-- The names that a copy has in another order than its original. They may have been swapped.
+create or replace function levada.reordered(was jsonb, now jsonb) returns jsonb
+language plpgsql immutable set search_path = pg_catalog, pg_temp as $$
+begin
+  return (
+    select coalesce(jsonb_agg(name), '[]') from (
+      select e->'name', rank() over (order by place) <> rank() over (order by l->'number')
+      from jsonb_array_elements(was->'parts') with ordinality earlier(e, place)
+      join jsonb_array_elements(now->'parts') l on l->'name' = e->'name') common(name, has_moved)
+    where has_moved);
+end $$;
