@@ -22,6 +22,7 @@ import (
 	"github.com/levada-sync/levada/internal/session/resume"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/store/storetest"
+	"github.com/levada-sync/levada/internal/sys/pager"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -340,19 +341,26 @@ type watchedCursor struct {
 	node *node
 }
 
-func (c watchedCopy) Reader() store.Reader { return watchedReader{c.Snapshot.Reader(), c.node} }
+func (c watchedCopy) Reader() store.Reader { return &watchedReader{c.Snapshot.Reader(), c.node} }
 
-func (r watchedReader) Get(t *row.Table, key []byte) (store.Stored, bool) {
+// ReadFor keeps the reads of an audit out of the count.
+func (r *watchedReader) ReadFor(class pager.Class, _ store.Worker) {
+	if class == pager.Background {
+		r.node = &node{indexes: map[*row.Index]bool{}}
+	}
+}
+
+func (r *watchedReader) Get(t *row.Table, key []byte) (store.Stored, bool) {
 	r.node.reads++
 	return r.Reader.Get(t, key)
 }
 
-func (r watchedReader) Count(index *row.Index, low, high []byte) int {
+func (r *watchedReader) Count(index *row.Index, low, high []byte) int {
 	r.node.reads, r.node.indexes[index] = r.node.reads+1, true
 	return r.Reader.Count(index, low, high)
 }
 
-func (r watchedReader) Scan(index *row.Index, low, high []byte, backwards bool) store.Cursor {
+func (r *watchedReader) Scan(index *row.Index, low, high []byte, backwards bool) store.Cursor {
 	r.node.reads, r.node.indexes[index] = r.node.reads+1, true
 	return watchedCursor{r.Reader.Scan(index, low, high, backwards), r.node}
 }

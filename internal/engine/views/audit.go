@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 // auditWork is how many rows an audit may read after one tick. That is all views of a random test, and a few of a test of size.
@@ -35,6 +37,7 @@ func (v *View) audit(at *tick, most int) (work int) {
 		feeds = v.base.newest.Exports
 	}
 	snapshot := at.Snapshot.Reader()
+	store.ReadFor(snapshot, pager.Background, nil) // which leaves the cache as it is
 	work, err := v.named().Audit(v.plan.registry.config.Env, v.newest.Result, snapshot, feeds, most)
 	if snapshot.Close() == nil && err != nil {
 		panic(fmt.Sprintf("registry: a view is wrong at tick %d: %v", at.number, err))
