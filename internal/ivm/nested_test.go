@@ -99,7 +99,7 @@ func TestTestsOfArraysAndJSONAreIndexedAndRouted(t *testing.T) {
 		}
 
 		index, routed := route.NewIndex[struct{}](64), routedChanges{}
-		index.AddTemplates(plan.Routing.Templates)
+		index.AddTemplates(plan.Routing.Templates, 1)
 		owner := index.NewOwner(struct{}{})
 		index.SetRange(owner, after.Routes.Range)
 		index.Add(owner, after.Routes.Keys)

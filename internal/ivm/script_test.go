@@ -169,7 +169,7 @@ func (s *script) chooseParts() {
 
 func (s *script) hydrate(name string, form compile.Form, feeds []rows.Set) *scriptView {
 	v := &scriptView{View: NewView(NewPlan(form), form.Key.ArgsRow()), name: name}
-	s.index.AddTemplates(v.plan.Routing.Templates)
+	s.index.AddTemplates(v.plan.Routing.Templates, 1)
 	s.run(v, "hydrated", v.Hydrate, Input{Feeds: feeds})
 	return v
 }

@@ -83,7 +83,7 @@ func (n *notes) search(text string, s store.Snapshot) (ivm.Output, func([]store.
 	n.check(cmp.Or(out.Err, reader.Close()))
 	return out, func(changes []store.Change) routedChanges {
 		index, routed := route.NewIndex[struct{}](64), routedChanges{}
-		index.AddTemplates(plan.Routing.Templates)
+		index.AddTemplates(plan.Routing.Templates, 1)
 		owner := index.NewOwner(struct{}{})
 		index.SetRange(owner, out.Routes.Range)
 		index.Add(owner, out.Routes.Keys)

@@ -313,7 +313,6 @@ func (n *Node) openGateway() error {
 		return err
 	}
 	n.zones = zone.NewBook(zones.Source{Context: ctx, DB: n.db})
-	go n.zones.Watch(ctx, n.follower.Restart)
 	n.engine = engine.New(engine.Config{
 		DeclaredOnly: !o.AnyQuery, KeptUsage: &n.keptUsage,
 		Budget: o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
@@ -323,6 +322,7 @@ func (n *Node) openGateway() error {
 		Zones:   n.zones,
 		Applied: func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },
 	})
+	go n.zones.Watch(ctx, n.rereadZones)
 	secret := func() []byte { return cmp.Or(n.identity.Load(), new(install.Identity)).Secret }
 	n.placer = n.newPlacer(secret)
 	n.onClose(func() { n.noting.Wait(); n.noteLearned() })

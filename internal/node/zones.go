@@ -1,22 +1,13 @@
 package node
 
-import (
-	"cmp"
-	"context"
-	"errors"
+import "context"
 
-	"github.com/levada-sync/levada/internal/follow/retry"
-	"github.com/levada-sync/levada/internal/row/zone"
-)
-
-// confirmZones returns once the node's time zones are those of a run of Postgres. If some were not, the views must start again.
-func (n *Node) confirmZones(ctx context.Context, history uint64) error {
-	var changed error
-	err := retry.Ask(ctx, n.options.Logger, func(context.Context) error {
-		if changed = n.zones.Confirm(history); errors.Is(changed, zone.ErrChanged) {
-			return nil
-		}
-		return changed
-	})
-	return cmp.Or(err, changed)
+// confirmZones comes before each commit is applied. In another run of Postgres, time zones may have other rules.
+func (n *Node) confirmZones(_ context.Context, history uint64) error {
+	if n.zones.Outlived(history) {
+		n.rereadZones()
+	}
+	return nil
 }
+
+func (n *Node) rereadZones() { n.engine.RereadZones(n.zones.Forget) }

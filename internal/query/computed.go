@@ -76,6 +76,7 @@ func (p *parser) computedColumn(name string, tree any, t *row.Table) (*row.Compu
 	case !hasZone:
 		return e.Column(name, nil), nil
 	}
+	p.namesZone = true
 	given, err := p.operand(fields["zone"], textType)
 	if err == nil && given.literal != nil {
 		err = zone.CheckName(string(given.literal))
@@ -84,7 +85,11 @@ func (p *parser) computedColumn(name string, tree any, t *row.Table) (*row.Compu
 		return e.Column(name, nil), err
 	}
 	rules, err := p.binder.zone(given)
-	return e.Column(name, rules), err
+	c := e.Column(name, rules)
+	if err == nil && e.HasTwin(rules) {
+		c.Twin, _ = t.Compute(e.Column(name, zone.UTC)) // if the table has no room for that, it has none for c
+	}
+	return c, err
 }
 
 // zone returns nil for NULL.

@@ -33,12 +33,13 @@ var ErrShape = errors.New("query too large")
 
 // Template is a checked query whose params and claims are not yet filled in.
 type Template struct {
-	Text   []byte
-	Params []string     // the names of those that it uses
-	Uses   []int        // of each param
-	Types  []ParamType  // of each param
-	Tables []*row.Table // that it names
-	Weight int          // about its bytes while it is open, apart from its params and its rows
+	Text      []byte
+	Params    []string     // the names of those that it uses
+	Uses      []int        // of each param
+	Types     []ParamType  // of each param
+	Tables    []*row.Table // that it names
+	Weight    int          // about its bytes while it is open, apart from its params and its rows
+	NamesZone bool         // a computed column of it takes a time zone
 
 	root   *queryTemplate
 	stated bool        // see HasStatements
@@ -83,6 +84,7 @@ type parser struct {
 	stated     bool
 	literals   operandReader
 	computed   int
+	namesZone  bool
 	ranks      []*row.Table
 	binder     *binder // nil unless the computed columns are to get their real numbers
 }
@@ -106,7 +108,7 @@ func Parse(schema *row.Schema, text []byte) (*Template, error) {
 	weight := baseWeight + len(text) + partWeight*(p.tests+p.operands)
 	return &Template{
 		Text: bytes.Clone(text), Params: p.params, Uses: p.uses, Types: p.types, Tables: p.tables, Weight: weight,
-		root: root, stated: p.stated, schema: schema, ranks: p.ranks,
+		root: root, stated: p.stated, schema: schema, ranks: p.ranks, NamesZone: p.namesZone,
 	}, nil
 }
 

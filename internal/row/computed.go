@@ -24,6 +24,9 @@ func IsCostly(column int) bool { return IsComputed(column) && column&1 != 0 }
 type Formula interface {
 	// Value reads the given columns of a row.
 	Value(r Row, from []int) Cell
+	// Near is for a column that has a Twin. It returns, in order, the values that the twin can have where the column has one
+	// that is not NULL. A row with a greater value has at least the first of them, and one with a lesser at most the last.
+	Near(value Cell) []Cell
 }
 
 // Computed is a computed column. It never changes.
@@ -37,6 +40,21 @@ type Computed struct {
 	// Steps is about how many comparisons it costs. It is Costly if that is much more than reading a row does.
 	Steps  int
 	Costly bool
+	// Twin is, for a day or the like in a time zone, the number of the same column in UTC, and otherwise 0. The two are NULL in
+	// the same rows, and elsewhere close to each other.
+	Twin int
+}
+
+// Reach returns the greatest or else the least value that the Twin can have where the column has a value.
+func (c *Computed) Reach(value Cell, greatest bool) Cell {
+	if value == nil {
+		return nil
+	}
+	near := c.Formula.Near(value)
+	if greatest {
+		return near[len(near)-1]
+	}
+	return near[0]
 }
 
 // Value returns its cell for a row.
@@ -75,7 +93,9 @@ func (t *Table) Compute(c *Computed) (column int, err error) {
 	if all.bytes > mostComputedBytes {
 		return 0, ErrTooManyComputed
 	}
-	all.bytes += perColumn + perKeyByte*len(c.Key)
+	if all.bytes += perColumn; c.Twin == 0 { // Postgres has only so many zones
+		all.bytes += perKeyByte * len(c.Key)
+	}
 	all.byNumber.Store(column, c)
 	return column, nil
 }
@@ -87,6 +107,14 @@ func (t *Table) Computed(column int) *Computed {
 	}
 	c, _ := t.computed.byNumber.Load(column)
 	return c.(*Computed)
+}
+
+// Twin returns that of a computed column, or 0 for any column without one.
+func (t *Table) Twin(column int) int {
+	if !IsComputed(column) {
+		return 0
+	}
+	return t.Computed(column).Twin
 }
 
 // ColumnAt describes a stored or a computed column.
@@ -145,6 +173,11 @@ func (t *Table) Follow(column int, to *Table) int {
 	moved.From = make([]int, len(c.From))
 	for i, from := range c.From {
 		if moved.From[i] = t.Follow(from, to); moved.From[i] < 0 || !t.Type(from).Same(to.Type(moved.From[i])) {
+			return -1
+		}
+	}
+	if c.Twin != 0 {
+		if moved.Twin = t.Follow(c.Twin, to); moved.Twin < 0 {
 			return -1
 		}
 	}

@@ -138,6 +138,11 @@ func TestRandomExpressions(t *testing.T) {
 	}
 }
 
+// TestRandomZones runs half as many cases of that kind, whose columns mostly take a time zone.
+func TestRandomZones(t *testing.T) {
+	runSomeSeeds(t, draw.FirstZonedSeed+*firstSeed, *seedCount/2, *postgresEvery)
+}
+
 // TestRandomMeasures runs cases whose lists and groups are chosen by totals. It takes the same flags.
 func TestRandomMeasures(t *testing.T) {
 	total := runSeeds(t, draw.FirstMeasureSeed+*firstSeed)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/engine/views"
+	"github.com/levada-sync/levada/internal/row/zone"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -81,6 +82,10 @@ func (g *Group) doChores() {
 		if s.state.unready() {
 			g.endWait(s.waits, waitsFor[s.state], true)
 		}
-		s.refuse(g.waitedTooLong())
+		if s.state == zoning {
+			s.refuse(new(zone.Pending))
+		} else {
+			s.refuse(g.waitedTooLong())
+		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 type compileStep struct {
 	group      *Group
 	generation int
+	zoneEra    int
 	compiler   *compile.Compiler
 	claims     query.Values
 	queries    []compilation
@@ -53,6 +54,7 @@ func (step *compileStep) recycle() {
 func (g *Group) startCompiling() sched.Step {
 	step := spareCompileSteps.Get().(*compileStep)
 	step.group, step.generation, step.compiler, step.claims = g, g.generation, g.schema.Compiler, g.claims
+	step.zoneEra = g.hub.zones.era
 	weight := 0
 	for _, s := range g.queries.all {
 		if s.state != compiling && s.state != choosing || weight >= compileLot {
@@ -75,7 +77,7 @@ func (step *compileStep) Run(fiber *sched.Fiber) {
 	user := step.compiler.For(step.claims)
 	for step.done < len(step.queries) {
 		c := &step.queries[step.done]
-		c.err = zone.Patiently(func() error { return c.run(user) }, fiber.StepAside)
+		c.err = c.run(user)
 		weight := c.request.Weight()
 		if step.done++; c.text != nil {
 			weight += textWeight(c.text)
@@ -118,7 +120,9 @@ func (step *compileStep) Finish(err error) {
 		step.done++
 	}
 	for i := range step.queries[:step.done] {
-		if c := &step.queries[i]; step.generation == g.generation && c.of.state != ended && c.of.state != dormant {
+		c := &step.queries[i]
+		isVoid := step.generation != g.generation || step.zoneEra != g.hub.zones.era && c.request.NamesZone()
+		if !isVoid && c.of.state != ended && c.of.state != dormant {
 			c.apply()
 		}
 	}
@@ -132,16 +136,19 @@ func (c *compilation) apply() {
 		return
 	}
 	if c.request.Weight() > 0 {
-		s.text, s.request = nil, c.request
+		s.text, s.request, g.namedZone = nil, c.request, g.namedZone || c.request.NamesZone()
 		s.setWeight(c.request.Weight())
 		for _, t := range c.request.Tables() {
 			g.patcher.tables = g.patcher.tables.With(t.ID)
 		}
 	}
-	if most := g.hub.config.Limits.mostWeight(); c.err == nil && !s.complete && c.text != nil && !g.user.mayWeigh(g, 2*most, s) {
-		c.err = queriesWeighTooMuch(most) // they can weigh several times more once they are parsed
+	pending, isPending := errors.AsType[*zone.Pending](c.err)
+	if most := g.hub.config.Limits.mostWeight(); (c.err == nil || isPending) && !s.complete && c.text != nil && !g.user.mayWeigh(g, 2*most, s) {
+		c.err, isPending = queriesWeighTooMuch(most), false // they can weigh several times more once they are parsed
 	}
 	switch {
+	case isPending:
+		g.hub.zones.add(s, pending)
 	case c.err != nil:
 		s.refuse(c.err)
 	case c.keeps:

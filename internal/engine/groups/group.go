@@ -28,6 +28,7 @@ type Group struct {
 	state groupState
 	// unreviewed says that something has happened which may move a subscription to another state.
 	unreviewed bool
+	namedZone  bool         // one of its queries has had a time zone
 	upkeep     sched.Client // of its user's account for repairs and patches
 
 	patcher  patcher

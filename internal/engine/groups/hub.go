@@ -96,6 +96,7 @@ type Hub struct {
 	waits    waits.Log
 	survey   lagSurvey
 	round    round
+	zones    zoneWaits
 
 	// patchAlarms ring when a patch is due. The alarms for other chores are many and far off, and would make that heap deep.
 	patchAlarms, choreAlarms sched.Alarms[*Group]
@@ -217,7 +218,7 @@ func (h *Hub) Poll() (next time.Duration) {
 	}
 	h.freeMemory()
 	h.registry.ReviewPayers()
-	return h.patchAlarms.Next(h.choreAlarms.Next(h.round.poll(&h.queue, h.survey.poll(h, h.migrator.poll()))))
+	return h.patchAlarms.Next(h.choreAlarms.Next(h.round.poll(&h.queue, h.survey.poll(h, h.zones.poll(now, h.migrator.poll())))))
 }
 
 // Next returns the slice of work that is most urgent, as sched.Queue.Next does.

@@ -21,7 +21,7 @@ import (
 //	    └──────────────────────── other claims, or another schema ─────┘
 //
 // A query without gates skips gating and choosing, and one without a common view skips watching. From any state it can
-// end, or become dormant.
+// end, or become dormant. If the compiler lacks the rules of a time zone, it is zoning until those have come (zones.go).
 // It keeps its old views until it has acquired the new ones, so those that stay the same are not hydrated again.
 type subscription struct {
 	group     *Group
@@ -63,6 +63,8 @@ type subscriptionState uint8
 const (
 	// compiling: it waits to be parsed, and joined with the user's read rules.
 	compiling subscriptionState = iota + 1
+	// zoning: it waits for the rules of a time zone, and is then compiled again.
+	zoning
 	// gating: it waits for its gates to be hydrated.
 	gating
 	// choosing: it waits for the compiler to work out which views follow from the facts of its gates.

@@ -17,6 +17,7 @@ const (
 
 var waitsFor = [...]string{
 	compiling: "a query to be compiled",
+	zoning:    "the rules of a time zone, from Postgres",
 	gating:    "the subqueries of its read rules to be answered",
 	choosing:  "a query to be compiled",
 	watching:  "a query's rows to be read",

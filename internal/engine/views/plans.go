@@ -34,6 +34,7 @@ type plan struct {
 
 	templates            planTemplates
 	hydrating, repairing sched.Meter
+	users                []*sched.Account // the first few since it last had no view
 
 	sharing sharing // for a common view: how well those of this shape have lately paid off
 	// tooBroad counts, for a ValueSet, how many views in a row have given up.
@@ -58,10 +59,19 @@ func (ps *plans) use(form compile.Form, r *Registry) *plan {
 		p.build = sync.OnceValue(func() *ivm.Plan { return ivm.NewPlan(form) })
 		ps.byShape[form.Key.Shape] = p
 	}
-	if p.Views++; p.Views == 1 {
-		p.templates.open()
-	}
+	p.Views++
 	return p
+}
+
+// noteUser takes the user for whom one of the plan's views has been made. Beyond a few users, each view counts as another.
+func (p *plan) noteUser(user *sched.Account) {
+	const fewUsers = 32
+	if len(p.users) == fewUsers {
+		p.templates.users.Store(max(p.Views, fewUsers))
+	} else if !slices.Contains(p.users, user) {
+		p.users = append(p.users, user)
+		p.templates.users.Store(int64(len(p.users)))
+	}
 }
 
 func (r *Registry) releasePlan(p *plan) {
@@ -69,6 +79,7 @@ func (r *Registry) releasePlan(p *plan) {
 		return
 	}
 	p.templates.close(r.index)
+	p.users = nil
 	ps := &r.plans
 	if !p.unused {
 		p.unused, ps.unused = true, append(ps.unused, p)

@@ -186,6 +186,7 @@ func (r *Registry) Acquire(u *Use, form compile.Form, base *View, s Subscriber, 
 	v := r.views.find(key)
 	if v == nil {
 		v = r.newView(key, form, class)
+		v.plan.noteUser(s.Payer(sched.Opening).Account)
 	}
 	*u = Use{View: v}
 	v.join(s, u)

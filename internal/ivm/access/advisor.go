@@ -3,6 +3,7 @@ package access
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,9 @@ import (
 // best. An index is wanted once the recent waste that is laid to it exceeds the cost of building it, and until it has
 // gone unused for a day. So the node builds what its real traffic needs, and nothing for a query that is fast enough. It
 // also builds, before there is any traffic, the indexes that the declared queries cannot do without.
+//
+// If there is no room for all, those of declared queries that are in use come first, so that no other query can take theirs.
+// The learned ones follow, by the most waste that each has had, which fades while it goes unused.
 //
 // Any goroutine may use an Advisor. The nil Advisor ignores all reports.
 type Advisor struct {
@@ -35,7 +39,9 @@ type Advisor struct {
 type candidate struct {
 	spec     store.IndexSpec
 	waste    float64 // in work, halving every wasteHalfLife
-	worth    float64 // the waste for each row of the table, when it became wanted; 0 if it is not wanted
+	worth    float64 // the most waste so far for each row of the table; 0 if traffic has not made it wanted
+	declared bool
+	needed   bool // it is declared, and has been used or missed since
 	used     atomic.Bool
 	lastUsed time.Duration
 }
@@ -47,15 +53,19 @@ const (
 	buildWork     = 4      // for each row of the table
 	leastBuild    = 20_000 // so that tiny tables get no index for a single lookup
 	wasteHalfLife = time.Minute
+	worthHalfLife = time.Hour // of an index that is not used
 	unusedFor     = 24 * time.Hour
 	maxCandidates = 1024
 )
 
+// specName is the same for indexes that differ only in a time zone other than UTC.
 func specName(s store.IndexSpec) string {
 	name := fmt.Sprint(s.Table.Name, s.Trigram, s.Words)
 	for _, column := range s.Order {
 		name += fmt.Sprintf(" %d %t %t %q", s.Table.ColumnAt(column.Column).ID, column.Desc, column.NullsLow, string(column.Path))
-		if c := s.Table.Computed(column.Column); c != nil {
+		if c := s.Table.Computed(column.Column); c != nil && c.Twin != 0 {
+			name += "in a zone" + s.Table.Computed(c.Twin).Key
+		} else if c != nil {
 			name += c.Key
 		}
 	}
@@ -83,31 +93,47 @@ func (a *Advisor) add(spec store.IndexSpec, waste float64, rows int) {
 	name := specName(spec)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	c := a.candidates[name]
-	if c == nil {
-		if len(a.candidates) >= maxCandidates {
-			return
-		}
-		if c = new(candidate); a.candidates == nil {
-			a.candidates = map[string]*candidate{}
-		}
-		a.candidates[name] = c
+	if a.candidates[name] == nil && len(a.candidates) >= maxCandidates {
+		return
 	}
-	c.spec, c.waste = spec, c.waste+waste
-	if c.worth == 0 && c.waste >= float64(buildWork*rows+leastBuild) {
-		c.worth, c.lastUsed = c.waste/float64(rows+1), a.reviewed
-		if a.Wake != nil {
-			a.Wake()
-		}
+	c := a.candidate(name, spec)
+	if c.worth > 0 && !slices.Equal(c.spec.Order, spec.Order) && firstZoned(spec.Table, spec.Order) >= 0 {
+		return // another zone has it
+	}
+	isNews := c.declared && !c.needed
+	c.spec, c.waste, c.needed = spec, c.waste+waste, c.declared
+	if c.worth > 0 || c.waste >= float64(buildWork*rows+leastBuild) {
+		isNews = isNews || c.worth == 0
+		c.worth, c.lastUsed = max(c.worth, c.waste/float64(rows+1)), a.reviewed
+	}
+	if isNews && a.Wake != nil {
+		a.Wake()
 	}
 }
 
+// candidate adds one if there is none. The caller owns mu.
+func (a *Advisor) candidate(name string, spec store.IndexSpec) *candidate {
+	if a.candidates == nil {
+		a.candidates = map[string]*candidate{}
+	}
+	if a.candidates[name] == nil {
+		a.candidates[name] = &candidate{spec: spec}
+	}
+	return a.candidates[name]
+}
+
 // Declare replaces the indexes that the app's declared queries need (see Foresight). They are wanted for as long as they are
-// declared, whether they are used or not, but after those whose worth traffic has shown.
+// declared. Those that no query has needed come last.
 func (a *Advisor) Declare(specs []store.IndexSpec) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.declared = specs
+	for _, c := range a.candidates {
+		c.declared = false
+	}
+	for _, spec := range specs {
+		a.candidate(specName(spec), spec).declared = true
+	}
 }
 
 // Wanted returns the indexes that the node should have, the most valuable first. Now is any clock that only grows.
@@ -122,18 +148,22 @@ func (a *Advisor) Wanted(now time.Duration, schema *row.Schema) (specs []store.I
 	var wanted []*candidate
 	for name, c := range a.candidates {
 		if c.used.Swap(false) {
-			c.lastUsed = now
+			c.lastUsed, c.needed = now, true
 		}
-		c.waste /= float64(int(1) << min(halvings, 30))
+		c.waste, c.needed = c.waste/float64(int(1)<<min(halvings, 30)), c.needed && c.declared
+		if now-c.lastUsed > unusedFor && c.worth > 0 {
+			c.worth, c.waste = 0, 0
+		}
 		switch spec, fits := carryOver(c.spec, schema); {
-		case !fits, c.worth > 0 && now-c.lastUsed > unusedFor, c.worth == 0 && c.waste < leastWaste:
+		case !fits, !c.declared && c.worth == 0 && c.waste < leastWaste:
 			delete(a.candidates, name)
-		case c.worth > 0:
+		case c.worth > 0 || c.needed:
 			c.spec, wanted = spec, append(wanted, c)
 		}
 	}
+	worth := func(c *candidate) float64 { return math.Ldexp(c.worth, -int((now-c.lastUsed)/worthHalfLife)) }
 	slices.SortFunc(wanted, func(p, q *candidate) int {
-		return cmp.Or(cmp.Compare(q.worth, p.worth), cmp.Compare(specName(p.spec), specName(q.spec)))
+		return cmp.Or(count(q.needed)-count(p.needed), cmp.Compare(worth(q), worth(p)), cmp.Compare(specName(p.spec), specName(q.spec)))
 	})
 	for _, c := range wanted {
 		specs = append(specs, c.spec)

@@ -3,6 +3,7 @@ package access_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/ivm/access"
@@ -80,6 +81,41 @@ func TestASearchOfTheWholeTableIsRunOnlyIfItCostsLessThanTheRangeItWouldSpare(t 
 		const text = `{"from": "lot", "where": {"and": [["sale", "=", 1], ["caption", "ilike", "%wardrobe%"]]}, "limit": 10}`
 		if err := b.open(new(outcome), text, `{"lot": {"read": true}}`, lots, nil); err != nil || searches != want {
 			t.Errorf("in a table of %d rows there are %d searches, and not %d: %v", tableRows, searches, want, err)
+		}
+	}
+}
+
+func TestADeclaredIndexInUseComesBeforeAnyThatWasLearned(t *testing.T) {
+	spots := storetest.IntTable("spot", 1, []string{"id", "x", "y", "z"})
+	schema, advisor := row.NewSchema([]*row.Table{row.Ledger(), spots}), new(access.Advisor)
+	tick, err := storetest.Open(t, schema).Apply([]row.Transaction{{Version: 2, Ops: slices.Collect(func(yield func(row.Op) bool) {
+		for i := 0; i < 20_000 && yield(storetest.IntOp(row.Insert, spots, i, i, i, i)); i++ {
+		}
+	})}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	advisor.Declare([]store.IndexSpec{{Table: spots, Order: spots.TotalOrder([]row.Sort{{Column: 1}})}})
+	for _, c := range []struct {
+		column string
+		times  int
+		want   string
+	}{
+		{"y", 2, "[spot (y, id) spot (x, id)]"},
+		{"z", 1, "[spot (y, id) spot (z, id) spot (x, id)]"},
+		{"z", 3, "[spot (z, id) spot (y, id) spot (x, id)]"},
+		{"x", 1, "[spot (x, id) spot (z, id) spot (y, id)]"},
+	} {
+		for range c.times {
+			b := newBench(schema, tick.Snapshot)
+			b.advisor = advisor
+			text := `{"from": "spot", "order": [["` + c.column + `", "asc"]], "limit": 1}`
+			if err := b.open(new(outcome), text, `{"spot": {"read": true}}`, spots, nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if got := fmt.Sprint(advisor.Wanted(0, schema)); got != c.want {
+			t.Errorf("after lists by %s it wants %s", c.column, got)
 		}
 	}
 }

@@ -16,11 +16,14 @@ func (s *Source) Axes() (axes [][]row.Sort) {
 	const mostAxes = 3
 	fixed := func(by row.Sort) bool { return s.Covers[0].fixes(by.Column) }
 	if order := slices.DeleteFunc(slices.Clone(s.Order), fixed); len(order) > 0 {
+		if i := firstZoned(s.Table, order); i >= 0 {
+			order = append(order[:i], inUTC(s.Table, order[i:i+1])...)
+		}
 		axes = append(axes, order)
 	} else if s.Order != nil {
 		return [][]row.Sort{nil}
 	}
-	for _, r := range rangesAmong(s.Tests) {
+	for _, r := range rangesAmong(s.Table, s.Tests) {
 		if axes == nil || len(axes) < mostAxes && !fixed(r.by) && !sameKeys(axes[0][0], r.by) {
 			axes = append(axes, []row.Sort{r.by})
 		}

@@ -74,6 +74,9 @@ func (a *analysis) begin(c *Cover, tests []*query.Cond, args *row.Split, parent 
 			a.known = append(a.known, knownValue{t.Column, t.Value(args, parent)})
 		}
 	}
+	for _, t := range c.zoned {
+		a.assume(t.Column, t.Value(args, nil))
+	}
 }
 
 // startAfter leaves only the rows that follow one in an order.
@@ -297,7 +300,11 @@ func (a *analysis) following(order []row.Sort, cursor row.Row, inclusive bool, c
 			return a.from(by, value, inclusive || len(cursor) > 0)
 		}
 		i := a.knownAt(by.Column)
-		if i < 0 || longestValue.ExceededBy(len(value)) {
+		if i < 0 && row.IsComputed(column) && a.table.Twin(by.Column) == column {
+			value = a.table.Computed(by.Column).Reach(value, by.Desc)
+			by.Column = column
+			return a.from(by, value, true)
+		} else if i < 0 || longestValue.ExceededBy(len(value)) {
 			return anyValue
 		} else if place := by.Compare(a.table, a.known[i].value, value); place != 0 {
 			inclusive = place > 0

@@ -79,6 +79,7 @@ type Cover struct {
 	// checked has those of the Tests that a lookup runs, in that order. It yields some rows outside the cover if that is not all.
 	checked []*query.Cond
 	ranges  []ranged // that the Tests bound
+	zoned   []Term   // the equalities that no index or route goes by (twin.go)
 
 	Driver *Source
 	Exists *query.Cond // that Driver stands for
@@ -103,6 +104,8 @@ func (s *Source) covers(outer *Cover, conjuncts []*query.Cond) []*Cover {
 		if c.Local() {
 			plain.Tests = append(plain.Tests, c)
 		}
+	}
+	for _, c := range shareable(s.Table, conjuncts) {
 		switch c.Op {
 		case query.Equal, query.IsNull:
 			plain.add(Term{Column: c.Column, From: FromTest, Test: c})
@@ -112,7 +115,7 @@ func (s *Source) covers(outer *Cover, conjuncts []*query.Cond) []*Cover {
 	}
 	slices.SortFunc(plain.Terms, byColumn)
 	plain.checked = slices.DeleteFunc(permit.RulesFirst(plain.Tests), func(c *query.Cond) bool { return !s.checks(c) })
-	plain.ranges = rangesAmong(plain.Tests)
+	plain.ranges, plain.zoned = rangesAmong(s.Table, plain.Tests), zonedEqualities(s.Table, plain.Tests)
 	all := []*Cover{plain}
 	for _, c := range conjuncts {
 		var alternative *Cover
@@ -156,7 +159,7 @@ func (c *Cover) term(column int) *Term {
 func (s *Source) driven(plain *Cover, exists *query.Cond) *Cover {
 	sub := exists.Query
 	out := &Cover{source: s, Terms: slices.Clone(plain.Terms), Tests: plain.Tests, checked: plain.checked, Exists: exists}
-	out.ranges = plain.ranges
+	out.ranges, out.zoned = plain.ranges, plain.zoned
 	for _, j := range sub.On { // what is known of a join column is true on both sides, as for the tenant in a composite key
 		if known := plain.term(j.Parent); known != nil && known.From != FromDriver {
 			out.inherited = append(out.inherited, Term{Column: j.Child, From: known.From, Test: known.Test, Other: known.Other})

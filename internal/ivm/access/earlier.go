@@ -65,10 +65,9 @@ func (a *Advisor) recall(now time.Duration, schema *row.Schema) {
 		}
 		if spec.Order == nil || slices.ContainsFunc(spec.Order, func(s row.Sort) bool { return s.Column < 0 }) {
 			continue
-		} else if a.candidates == nil {
-			a.candidates = map[string]*candidate{}
 		}
-		a.candidates[specName(spec)] = &candidate{spec: spec, worth: l.Worth, lastUsed: now - l.Unused}
+		c := a.candidate(specName(spec), spec)
+		c.worth, c.lastUsed = l.Worth, now-l.Unused
 	}
 	a.Earlier = nil
 }

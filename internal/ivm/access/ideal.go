@@ -17,6 +17,9 @@ func (s *Source) Missing(r *Reader) (specs []store.IndexSpec) {
 		if !served {
 			specs = appendSpec(specs, store.IndexSpec{Table: c.source.Table, Order: ideal.index.Order})
 		}
+		if ideal := c.idealInZone(); served && ideal != nil && !r.serves(c, ideal) {
+			specs = appendSpec(specs, store.IndexSpec{Table: c.source.Table, Order: ideal.index.Order})
+		}
 		if ideal := c.idealForRange(served); ideal != nil && !slices.ContainsFunc(r.scansOf(c).scans, ideal.seeksNoBetterThan) {
 			specs = appendSpec(specs, store.IndexSpec{Table: c.source.Table, Order: ideal.index.Order})
 		}
@@ -78,6 +81,15 @@ func (c *Cover) ideal() *scan {
 	if c.source.Order == nil && c.ranges != nil {
 		return c.idealBy([]row.Sort{c.ranges[0].by})
 	}
+	return c.idealBy(inUTC(c.source.Table, c.source.Order))
+}
+
+// idealInZone returns nil unless the order has a column with a twin. It is the next thing to try once the twin is served, since
+// a year's rows may be too many to sort. The Advisor wants such an index for only one zone at a time.
+func (c *Cover) idealInZone() *scan {
+	if firstZoned(c.source.Table, c.source.Order) < 0 {
+		return nil
+	}
 	return c.idealBy(c.source.Order)
 }
 
@@ -88,7 +100,7 @@ func (c *Cover) idealForRange(orderIsServed bool) *scan {
 	for _, r := range c.ranges {
 		kind := c.source.Table.Type(r.by.Column).Kind
 		if r.by.Path != "" || orderIsServed && c.Driver == nil && c.source.Order != nil && kind != row.Enum && kind != row.Bool &&
-			!hasColumn(c.source.Order[:1], r.by.Column) && c.term(r.by.Column) == nil {
+			!hasColumn(inUTC(c.source.Table, c.source.Order[:1]), r.by.Column) && c.term(r.by.Column) == nil {
 			return c.idealBy([]row.Sort{r.by})
 		}
 	}
@@ -134,7 +146,7 @@ func (t Term) rank(of *row.Table) int {
 func (r *Reader) serves(c *Cover, ideal *scan) bool {
 	// Ties are mostly few, so an index need not have the key in the order's direction until they have been many.
 	givesEnough := func(s *scan) bool {
-		return s.complete || len(s.gives) >= max(len(ideal.gives)-len(c.source.Table.Key), 1) && !c.source.learned.longTies.Load()
+		return s.complete || ideal.rough != nil && s.streams() || len(s.gives) >= max(len(ideal.gives)-len(c.source.Table.Key), 1) && !c.source.learned.longTies.Load()
 	}
 	return slices.ContainsFunc(r.scansOf(c).scans, func(s *scan) bool {
 		return s.unique || s.usable(r) && len(s.prefix)+len(s.index.Only) >= len(ideal.prefix) &&

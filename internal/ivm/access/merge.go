@@ -38,6 +38,7 @@ type stream struct {
 	// sorted, unless presorted is set. With no such columns, all the rows are one run.
 	ties      []row.Sort
 	presorted bool
+	rough     *row.Sort // as in the scan of its one range
 
 	rows    []store.Stored // the present run, from at on
 	at      int
@@ -72,7 +73,7 @@ func (m *merger) open(ranges []keyRange, repeats bool) {
 	m.repeats, m.pastAfter = repeats, m.after == nil
 	mayMerge := !mostMerged.ExceededBy(len(ranges))
 	isUnordered := func(r keyRange) int {
-		return count(r.found != nil || r.scan.along == nil && (r.scan.gives == nil || !mayMerge))
+		return count(r.found != nil || r.scan.along == nil && (r.scan.ordering() == 0 || !mayMerge))
 	}
 	if len(ranges) > 1 && ranges[0].scan != ranges[len(ranges)-1].scan {
 		slices.SortStableFunc(ranges, func(a, b keyRange) int { return isUnordered(a) - isUnordered(b) })
@@ -88,7 +89,8 @@ func (m *merger) open(ranges []keyRange, repeats bool) {
 			}
 			s.presorted, s.fences = true, scan.along.ordersAll
 		default:
-			n, s.ties, s.presorted, s.fences = 1, scan.gives, scan.complete, scan.ordersAll
+			n, s.ties, s.presorted, s.fences = 1, scan.gives, scan.complete, scan.ordersAll && scan.rough == nil
+			s.rough = scan.rough
 		}
 		s.ranges = ranges[:n]
 	}
@@ -220,6 +222,10 @@ func (m *merger) load(s *stream, until int) step {
 		}
 		switch {
 		case s.clipped && m.compare(found.Row, s.rows[m.batch-1].Row) > 0:
+			if s.rough != nil && m.isBeyond(*s.rough, found.Row, s.rows[m.batch-1].Row) {
+				s.cursor.Close()
+				s.cursor = spent{}
+			}
 		case m.wants(s, found.Row):
 			if s.rows, s.failed = append(s.rows, found), (store.Stored{}); s.presorted {
 				return yielded
@@ -243,6 +249,12 @@ func (m *merger) load(s *stream, until int) step {
 		return ended
 	}
 	return yielded
+}
+
+// isBeyond reports whether all rows from one on, in the order of a column's twin, follow a last one in that of the column.
+func (m *merger) isBeyond(by row.Sort, cells, last row.Row) bool {
+	t := m.source.Table
+	return by.Compare(t, t.Cell(cells, t.Twin(by.Column)), lastTwin(t, by, last)) > 0
 }
 
 func (s *stream) fence(failed store.Stored) step {

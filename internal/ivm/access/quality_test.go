@@ -241,7 +241,7 @@ func (b *bench) open(o *outcome, text, rules string, t *row.Table, wanted []row.
 		if plan == nil {
 			plan = ivm.NewPlan(form)
 			b.plans[form.Key.Shape] = plan
-			b.index.AddTemplates(plan.Routing.Templates)
+			b.index.AddTemplates(plan.Routing.Templates, 1)
 		}
 		view, owner := ivm.NewView(plan, form.Key.ArgsRow()), b.index.NewOwner(o)
 		out := view.Hydrate(env, ivm.Input{Snapshot: countingReader{reader, &o.reads}})

@@ -120,7 +120,7 @@ func (b *rangeBuilder) putAlong(along *scan, start int) {
 
 // prepare finds the tails of a scan's ranges, or leaves them nil if they vary with the prefix.
 func (b *rangeBuilder) prepare(s *scan) {
-	seeksRow := b.after != nil && s.gives != nil
+	seeksRow := b.after != nil && s.ordering() > 0
 	if b.tails = allKeys; s.narrowing == nil && !seeksRow {
 		return
 	}

@@ -28,6 +28,8 @@ type scan struct {
 	gives    []row.Sort
 	reverse  bool
 	complete bool
+	// rough is set, in the place of gives, if the order goes on by a column whose twin comes after the prefix.
+	rough *row.Sort
 	// ordersAll says that the rows of a range which fail the tests come in the order of gives too.
 	ordersAll bool
 
@@ -78,7 +80,7 @@ func (r *Reader) scansOf(c *Cover) *scanList {
 			drives := slices.ContainsFunc(s.prefix, func(t Term) bool { return t.From == FromDriver })
 			switch {
 			case c.source.secret(index), c.Driver != nil && !drives && !c.allOrNone:
-			case i == 0 || len(s.prefix)+len(s.bounds)+len(s.gives)+len(index.Only) > 0:
+			case i == 0 || len(s.prefix)+len(s.bounds)+s.ordering()+len(index.Only) > 0:
 				s.used = r.Advisor.usage(index)
 				list.scans = append(list.scans, s)
 			}
@@ -117,7 +119,7 @@ func (s *scan) dominates(other *scan) bool {
 	}
 	return other.index.Only == nil && !other.unique && !slices.ContainsFunc(other.prefix, func(t Term) bool { return lacks(s, t) }) &&
 		(other.bounds == nil || slices.Equal(s.bounds, other.bounds)) &&
-		(s.complete || !other.complete && len(s.gives) >= len(other.gives))
+		(s.complete || !other.complete && s.ordering() >= other.ordering())
 }
 
 // newScans returns the ways in which an index can serve a cover. They differ in how many of the cover's lists they seek by,
@@ -178,10 +180,10 @@ func (s *scan) matchRest() {
 			continue
 		}
 		isBound := bounds(test, rest[0])
-		if named = named || isBound || names(test, rest[0].Column) && !isPattern(test); isBound {
+		if named = named || isBound || names(s.index.Table, test, rest[0].Column) && !isPattern(test); isBound {
 			s.bounds = append(s.bounds, test)
 		}
-		if isBound || !isPattern(test) && slices.ContainsFunc(rest, func(by row.Sort) bool { return names(test, by.Column) }) {
+		if isBound || !isPattern(test) && slices.ContainsFunc(rest, func(by row.Sort) bool { return names(s.index.Table, test, by.Column) }) {
 			narrowing = append(narrowing, test)
 		}
 	}
@@ -191,7 +193,7 @@ func (s *scan) matchRest() {
 	s.matchOrder(rest)
 	s.varies = slices.ContainsFunc(s.prefix, func(t Term) bool {
 		return !t.Single() && (hasColumn(s.cover.source.Order, t.Column) ||
-			slices.ContainsFunc(s.narrowing, func(test *query.Cond) bool { return names(test, t.Column) }))
+			slices.ContainsFunc(s.narrowing, func(test *query.Cond) bool { return names(s.index.Table, test, t.Column) }))
 	})
 	s.splits = !slices.ContainsFunc(s.prefix, func(t Term) bool { return t.From == FromDriver || t.From == FromList && s.gives != nil })
 }
@@ -209,6 +211,10 @@ func (s *scan) matchOrder(rest []row.Sort) {
 			s.gives, s.reverse, rest = append(s.gives, wanted), rest[0].Desc != wanted.Desc, rest[1:]
 		case inPrefix || s.cover.fixes(wanted.Column):
 			s.ordersAll = s.ordersAll && inPrefix
+		case s.gives == nil && rest[0].NullsLow == wanted.NullsLow && row.IsComputed(rest[0].Column) &&
+			rest[0].Column == s.index.Table.Twin(wanted.Column):
+			s.rough, s.reverse = &wanted, rest[0].Desc != wanted.Desc
+			return
 		default:
 			return
 		}
@@ -242,7 +248,7 @@ func (s *scan) noteUse() {
 
 // promise ranks scans without counting anything.
 func (s *scan) promise() int {
-	score := 2*min(len(s.bounds), 1) + 3*min(len(s.gives), 1) + min(len(s.index.Only), 1)
+	score := 2*min(len(s.bounds), 1) + 3*min(s.ordering(), 1) + min(len(s.index.Only), 1)
 	joins := slices.ContainsFunc(s.prefix, Term.joins)
 	for _, t := range s.prefix {
 		switch kind := s.index.Table.Type(t.Column).Kind; {
@@ -263,7 +269,10 @@ func (s *scan) promise() int {
 }
 
 // streams reports whether the scan can yield its first rows without reading all of its range.
-func (s *scan) streams() bool { return s.complete || s.gives != nil }
+func (s *scan) streams() bool { return s.complete || s.ordering() > 0 }
+
+// ordering ranks scans by how much of the order they give. It is 0 for none.
+func (s *scan) ordering() int { return 2*len(s.gives) + count(s.rough != nil) }
 
 var mostCombinations = threshold.New("combinations of lists", 256, 1, 3)
 

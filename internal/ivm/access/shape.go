@@ -25,11 +25,12 @@ func ensuresAny(conjuncts []*query.Cond, kind func(*query.Cond) bool) bool {
 }
 
 // names reports whether a condition has a cursor or a test of one cell that is about a column.
-func names(c *query.Cond, column int) bool {
+func names(t *row.Table, c *query.Cond, column int) bool {
 	if c.Op == query.After {
-		return hasColumn(c.Order, column)
+		return hasColumn(c.Order, column) || hasColumn(inUTC(t, c.Order), column)
 	}
-	return testsCell(c) && c.Column == column || slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return names(part, column) })
+	return testsCell(c) && c.Column == column ||
+		slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return names(t, part, column) })
 }
 
 func hasColumn(order []row.Sort, column int) bool {
@@ -92,13 +93,13 @@ type ranged struct {
 }
 
 // rangesAmong returns what some conjuncts bound by ranges: first what they bound on both sides.
-func rangesAmong(tests []*query.Cond) (all []ranged) {
+func rangesAmong(t *row.Table, tests []*query.Cond) (all []ranged) {
 	var visit func(c *query.Cond)
 	visit = func(c *query.Cond) {
 		for _, part := range c.Parts {
 			visit(part)
 		}
-		if !isRange(c) || slices.ContainsFunc(all, func(r ranged) bool { return r.by == rangeOrder(c) }) {
+		if !isRange(c) || t.Twin(c.Column) != 0 || slices.ContainsFunc(all, func(r ranged) bool { return r.by == rangeOrder(c) }) {
 			return
 		}
 		r := ranged{by: rangeOrder(c)}

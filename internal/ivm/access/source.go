@@ -83,7 +83,7 @@ func NewSource(
 }
 
 func newSource(t *row.Table, terms []Term, where *query.Cond, order []row.Sort, secret func(*row.Index) bool) *Source {
-	s := &Source{Table: t, Order: order, where: where, secret: secret}
+	s := &Source{Table: t, where: where, secret: secret}
 	conjuncts := permit.RulesFirst(where.Conjuncts())
 	s.guarded = slices.ContainsFunc(conjuncts, permit.Guards)
 	for _, c := range conjuncts {
@@ -93,6 +93,7 @@ func newSource(t *row.Table, terms []Term, where *query.Cond, order []row.Sort, 
 			s.Rest, s.rowCost = append(s.Rest, c), s.rowCost+count(!c.Local())*(seekWork+1)
 		}
 	}
+	s.Order = withoutFixedZoned(t, order, s.Tests)
 	s.Covers = s.covers(&Cover{source: s, Terms: terms}, where.Conjuncts())
 	return s
 }

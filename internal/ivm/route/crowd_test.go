@@ -26,7 +26,7 @@ type ladder struct {
 func newLadder(t testing.TB) *ladder {
 	l := &ladder{Index: NewIndex[int](4), table: storetest.IntTable("run", 1, []string{"id", "rank"}), order: []row.Sort{{Column: 1}}}
 	template := NewTemplate(Template{Table: l.table, Order: l.order})
-	l.AddTemplates([]*Template{template})
+	l.AddTemplates([]*Template{template}, 1)
 	l.keys = []Key{template.Key(rows.Hasher{}, nil, 0)}
 	t.Cleanup(l.Close)
 	return l

@@ -25,7 +25,7 @@ func TestAChangeReachesTheViewsWithItsOldOrNewKeyAndPoint(t *testing.T) {
 	post := storetest.IntTable("post", 1, []string{"id", "board", "rank"})
 	order := []row.Sort{{Column: 2}}
 	byBoard, x := NewTemplate(Template{Table: post, Columns: []int{1}, Order: order}), NewIndex[string](4)
-	x.AddTemplates([]*Template{byBoard})
+	x.AddTemplates([]*Template{byBoard}, 1)
 	register := func(name string, board, lastRank int) Owner {
 		owner, last := x.NewOwner(name), storetest.IntRow(0, board, lastRank)
 		x.Add(owner, []Key{byBoard.Key(rows.Hasher{}, byBoard.AppendValues(nil, last), 0)})
@@ -56,7 +56,7 @@ func TestAChangeIsLookedUpUnderABoundedNumberOfTemplates(t *testing.T) {
 	wide, x := storetest.IntTable("wide", 1, make([]string, 20)), NewIndex[string](4)
 	var taken [][]*Template
 	for i := range 20 * 20 {
-		if plan := []*Template{NewTemplate(Template{Table: wide, Columns: []int{i / 20, i % 20}})}; x.AddTemplates(plan) {
+		if plan := []*Template{NewTemplate(Template{Table: wide, Columns: []int{i / 20, i % 20}})}; x.AddTemplates(plan, 1) {
 			taken = append(taken, plan)
 		}
 	}
@@ -65,10 +65,10 @@ func TestAChangeIsLookedUpUnderABoundedNumberOfTemplates(t *testing.T) {
 		t.Errorf("%d plans were taken, and a change has %d keys", len(taken), len(b.keys))
 	}
 	further := []*Template{NewTemplate(Template{Table: wide})}
-	if !x.AddTemplates(taken[1]) || x.AddTemplates(further) {
+	if !x.AddTemplates(taken[1], 1) || x.AddTemplates(further, 1) {
 		t.Error("a full index must take a plan whose templates it has, and no other")
 	}
-	if x.RemoveTemplates(taken[0]); !x.AddTemplates(further) {
+	if x.RemoveTemplates(taken[0]); !x.AddTemplates(further, 1) {
 		t.Error("a template that is no longer used keeps its place")
 	}
 }
@@ -76,7 +76,7 @@ func TestAChangeIsLookedUpUnderABoundedNumberOfTemplates(t *testing.T) {
 func TestAChangeDoesNotKeepPassingOverViewsThatHaveGone(t *testing.T) {
 	post := storetest.IntTable("post", 1, []string{"id"})
 	all, x := NewTemplate(Template{Table: post}), NewIndex[string](1)
-	x.AddTemplates([]*Template{all})
+	x.AddTemplates([]*Template{all}, 1)
 	var owners []Owner
 	for i := range 1000 {
 		owners = append(owners, x.NewOwner("view"))
@@ -94,7 +94,7 @@ func TestAChangeDoesNotKeepPassingOverViewsThatHaveGone(t *testing.T) {
 func TestARowWithAHugeListHasOneKey(t *testing.T) {
 	doc := &row.Table{Columns: []row.Column{{Type: row.Type{Kind: row.JSON, Name: "jsonb"}}}}
 	byTag, x := NewTemplate(Template{Table: doc, Inside: &Inside{Path: []string{"tags"}}}), NewIndex[string](4)
-	x.AddTemplates([]*Template{byTag})
+	x.AddTemplates([]*Template{byTag}, 1)
 	x.Add(x.NewOwner("view"), []Key{byTag.Key(rows.Hasher{}, nil, 0)})
 	for members, want := range map[int][2]int{mostMembers.Value(): {mostMembers.Value(), 0}, mostMembers.Value() + 1: {1, 1}, 100_000: {1, 1}} {
 		var got hits
@@ -108,7 +108,7 @@ func TestARowWithAHugeListHasOneKey(t *testing.T) {
 func TestALargeTickMakesNoKeyForAChangeThatNoPlanCaresFor(t *testing.T) {
 	post, x := storetest.IntTable("post", 1, []string{"id", "board"}), NewIndex[string](4)
 	isInsert := func(c *store.Change) bool { return c.Old.Row == nil }
-	x.AddTemplates([]*Template{NewTemplate(Template{Table: post, Columns: []int{1}, Sieve: isInsert})})
+	x.AddTemplates([]*Template{NewTemplate(Template{Table: post, Columns: []int{1}, Sieve: isInsert})}, 1)
 	for want, b := range []*Batch{change(post, storetest.IntRow(1, 1), nil), change(post, nil, storetest.IntRow(1, 1))} {
 		b.Apart = []*row.Table{post}
 		x.Begin(b)
@@ -123,7 +123,7 @@ func TestARowIsSplitOnlyForTheViewsThatMayLookInsideIt(t *testing.T) {
 	doc.Columns[1].Type = row.Type{Kind: row.JSON, Name: "jsonb"}
 	byTag := NewTemplate(Template{Table: doc, Columns: []int{0}, Inside: &Inside{Column: 1, Path: []string{"tags"}}})
 	x := NewIndex[string](4)
-	x.AddTemplates([]*Template{byTag})
+	x.AddTemplates([]*Template{byTag}, 1)
 	on := func(board int) row.Row { return storetest.IntRow(board).Append(row.Cell(`{"tags": [1, 2, 3]}`)) }
 	whole := byTag.Key(rows.Hasher{}, byTag.AppendValues(nil, on(7)), 0)
 	x.Add(x.NewOwner("view"), []Key{whole, byTag.MemberKey(rows.Hasher{}, doc.Type(1).Members(on(7).Cell(1), []string{"tags"}, 3).Cell(0), whole)})

@@ -120,6 +120,9 @@ type Range struct{ Low, High uint64 }
 // Everything is the range of all points.
 var Everything = Range{0, ^uint64(0)}
 
+// PointBytes is how much of a sort key a point has.
+const PointBytes = 8
+
 // Point returns the first eight bytes of a sort key as a number, with padding in place of missing bytes. Keys that are
 // in order have points that are in order, or equal.
 func Point(sortKey []byte, padding byte) uint64 {
@@ -130,5 +133,5 @@ func Point(sortKey []byte, padding byte) uint64 {
 
 // AppendOrder adds to dst as much of a row's sort key as its point needs.
 func AppendOrder(dst []byte, t *row.Table, order []row.Sort, r row.Row) []byte {
-	return t.AppendKeyStart(dst, order, r, 8)
+	return t.AppendKeyStart(dst, order, r, PointBytes)
 }

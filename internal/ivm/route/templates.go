@@ -2,6 +2,7 @@ package route
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,13 +43,16 @@ func placeOf(uses []*templateUse, t *Template) int {
 	return slices.IndexFunc(uses, func(u *templateUse) bool { return u.salt == t.salt && u.name == t.name })
 }
 
-// maxTemplates bounds the templates of one table, because each costs a lookup for every change of that table.
+// maxTemplates bounds the templates of one table, because each costs a lookup for every change of that table. But a plan that
+// is left without them has every change looked at by each of its views. So each doubling of a plan's users gives it room for a
+// twelfth more, and the rare queries that have come first cannot keep a popular one out.
 var maxTemplates = threshold.New("templates of a table", 96, 2, 5)
 
-// AddTemplates has changes looked up under a plan's templates. It adds none, and reports false, if one of their tables
-// has too many already.
-func (ts *templates) AddTemplates(added []*Template) bool {
-	return ts.edit(added, func(uses []*templateUse, i int, t *Template) []*templateUse {
+// AddTemplates has changes looked up under the templates of a plan that has so many users. It adds none, and reports false, if
+// that would give one of their tables too many.
+func (ts *templates) AddTemplates(added []*Template, users int) bool {
+	room := bits.Len(uint(users/2)) * maxTemplates.Value() / 12
+	return ts.edit(added, room, func(uses []*templateUse, i int, t *Template) []*templateUse {
 		if i < 0 {
 			return append(uses, &templateUse{t, []*Template{t}})
 		}
@@ -59,7 +63,7 @@ func (ts *templates) AddTemplates(added []*Template) bool {
 
 // RemoveTemplates undoes AddTemplates.
 func (ts *templates) RemoveTemplates(removed []*Template) {
-	ts.edit(removed, func(uses []*templateUse, i int, t *Template) []*templateUse {
+	ts.edit(removed, 0, func(uses []*templateUse, i int, t *Template) []*templateUse {
 		all := slices.Clone(uses[i].all)
 		place := slices.Index(all, t)
 		if all = slices.Delete(all, place, place+1); len(all) == 0 {
@@ -71,16 +75,17 @@ func (ts *templates) RemoveTemplates(removed []*Template) {
 }
 
 // edit calls a function with a copy of the uses of each template's table, and the place of that template's name among them.
-func (ts *templates) edit(list []*Template, edit func([]*templateUse, int, *Template) []*templateUse) bool {
+func (ts *templates) edit(list []*Template, room int, edit func([]*templateUse, int, *Template) []*templateUse) bool {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	byTable := make(map[*row.Table][]*templateUse, len(ts.byTable))
 	maps.Copy(byTable, ts.byTable)
 	for _, t := range list {
-		uses := edit(slices.Clone(byTable[t.Table]), placeOf(byTable[t.Table], t), t)
+		place := placeOf(byTable[t.Table], t)
+		uses := edit(slices.Clone(byTable[t.Table]), place, t)
 		if byTable[t.Table] = uses; len(uses) == 0 {
 			delete(byTable, t.Table)
-		} else if maxTemplates.ExceededBy(len(uses)) {
+		} else if place < 0 && maxTemplates.ExceededBy(len(uses)-room) {
 			return false
 		}
 	}

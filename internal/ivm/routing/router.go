@@ -261,7 +261,7 @@ func (r *Router) Bounds(n *Node, last row.Row) route.Range {
 		bounds.High--
 	}
 	if r.state.axis == 0 && last != nil {
-		r.key = route.AppendOrder(r.key[:0], n.Query.Table, axis, last)
+		r.key = n.Source.AppendLastKey(r.key[:0], axis, last, route.PointBytes)
 		bounds.High = min(bounds.High, route.Point(r.key, 0xff))
 	}
 	return bounds

@@ -95,7 +95,7 @@ func Run(compiler *compile.Compiler, snapshot store.Snapshot, env ivm.Env, q Que
 	err = zone.Patiently(func() (err error) {
 		compiled, err = compiler.For(q.Claims).Compile(request)
 		return err
-	}, func() {})
+	})
 	if err != nil {
 		return nil, err
 	}

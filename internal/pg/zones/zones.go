@@ -5,6 +5,7 @@ package zones
 import (
 	"context"
 	"errors"
+	"iter"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -44,23 +45,24 @@ const changesSQL = `
 	FROM (SELECT $1 UNION ALL SELECT start + 1 FROM spans WHERE width = 1 AND start + 1 < $2) changes(at) ORDER BY at`
 
 // Changes implements zone.Source.
-func (s Source) Changes(names ...string) (all [][]zone.Change, err error) {
-	err = s.inSession(func(ctx context.Context, conn *pgx.Conn, answered func()) error {
-		for _, name := range names {
-			if _, err := conn.Exec(ctx, `SELECT set_config('timezone', $1, false)`, name); err != nil {
+func (s Source) Changes(names iter.Seq[string], found func([]zone.Change)) error {
+	return s.inSession(func(ctx context.Context, conn *pgx.Conn, answered func()) error {
+		for name := range names {
+			var batch pgx.Batch // one round trip
+			batch.Queue(`SELECT set_config('timezone', $1, false)`, name)
+			var changes []zone.Change
+			batch.Queue(changesSQL, zone.Epoch+zone.Start, zone.Epoch+zone.End, zone.Epoch).Query(func(rows pgx.Rows) (err error) {
+				changes, err = pgx.CollectRows(rows, pgx.RowToStructByPos[zone.Change])
+				return err
+			})
+			if err := conn.SendBatch(ctx, &batch).Close(); err != nil {
 				return err
 			}
-			rows, _ := conn.Query(ctx, changesSQL, zone.Epoch+zone.Start, zone.Epoch+zone.End, zone.Epoch)
-			changes, err := pgx.CollectRows(rows, pgx.RowToStructByPos[zone.Change])
-			if err != nil {
-				return err
-			}
-			all = append(all, changes)
+			found(changes)
 			answered()
 		}
 		return nil
 	})
-	return all, err
 }
 
 // inSession starts a session, since an old one would keep each zone as it first read it. It gives up on a Postgres that is silent.

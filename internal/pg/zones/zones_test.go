@@ -57,7 +57,8 @@ func TestRulesGivePostgresOffsets(t *testing.T) {
 		if errors.Is(zone.CheckName(name), zone.ErrUnknown) && *all {
 			continue
 		}
-		both, err := source.Changes("Asia/Tehran", name)
+		var both [][]zone.Change
+		err := source.Changes(slices.Values([]string{"Asia/Tehran", name}), func(c []zone.Change) { both = append(both, c) })
 		if err != nil {
 			t.Fatal(name, err)
 		}

@@ -114,6 +114,9 @@ func (r Request) Weight() int {
 	return weight
 }
 
+// NamesZone reports whether the query has been parsed, and has a time zone.
+func (r Request) NamesZone() bool { return r.parsed() && r.template.NamesZone }
+
 // Tables returns those that the query names.
 func (r Request) Tables() []*row.Table { return r.template.Tables }
 

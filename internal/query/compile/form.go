@@ -57,6 +57,12 @@ type openForm struct {
 
 // form takes, for a common view, its granted tokens.
 func (c *compilation) form(kind Kind, roots []*query.Query, gather int, granted ...traced.Value) openForm {
+	if c.NamedZones != nil {
+		roots = slices.Clone(roots)
+		for i, root := range roots {
+			roots[i] = root.WithTwinTests()
+		}
+	}
 	shape, args, tables := query.Dissect(binary.AppendVarint([]byte{byte(kind)}, int64(gather)), granted, roots)
 	f := Form{Kind: kind, Gather: gather, Of: c.of, roots: roots, secret: c.rules.Secrets(tables)}
 	if kind == SharedRows || kind == CommonRows {

@@ -94,6 +94,21 @@ func (e *Expr) Column(name string, rules *zone.Rules) *row.Computed {
 	return c
 }
 
+// HasTwin reports whether the expression's column in a zone is another than in UTC, and close to that (row.Computed.Twin). Far from
+// the present, a bucket of a bucket can be NULL in only one of the two.
+func (e *Expr) HasTwin(rules *zone.Rules) bool {
+	return rules != nil && rules != zone.UTC && !e.root.has(func(p *part) bool {
+		return p.op == bucket && p.args[0].has((*part).takesZone)
+	})
+}
+
+func (p *part) takesZone() bool { return p.op == bucket && p.args[0].of.Name == "timestamptz" }
+
+// has reports whether a function is true of a part, or of any part within it.
+func (p *part) has(is func(*part) bool) bool {
+	return is(p) || slices.ContainsFunc(p.args, func(arg *part) bool { return arg.has(is) })
+}
+
 type parser struct {
 	Expr
 	table *row.Table

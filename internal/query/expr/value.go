@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"slices"
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -126,21 +127,59 @@ func (e *evaluation) bucket(unit string, of *row.Type, c row.Cell) row.Cell {
 	} else if of.Name == "timestamptz" {
 		day = floorDiv(second+e.zone.Offset(second), secondsPerDay)
 	}
+	first, _ := bucketOf(unit, day)
+	return row.AppendInt(nil, first)
+}
+
+// bucketOf returns the first day of the unit of time that has a day, and a day of the unit after that.
+func bucketOf(unit string, day int64) (first, later int64) {
 	const aMonday = 2
 	switch unit {
 	case "day":
+		return day, day + 1
 	case "week":
-		day = aMonday + 7*floorDiv(day-aMonday, 7)
-	default:
-		year, month, _ := time.Unix(zone.Epoch+day*secondsPerDay, 0).UTC().Date()
-		if unit == "quarter" {
-			month -= (month - 1) % 3
-		} else if unit == "year" {
-			month = time.January
-		}
-		day = (time.Date(year, month, 1, 0, 0, 0, 0, time.UTC).Unix() - zone.Epoch) / secondsPerDay
+		first = aMonday + 7*floorDiv(day-aMonday, 7)
+		return first, first + 7
 	}
-	return row.AppendInt(nil, day)
+	year, month, _ := time.Unix(zone.Epoch+day*secondsPerDay, 0).UTC().Date()
+	days := int64(31)
+	if unit == "quarter" {
+		month, days = month-(month-1)%3, 92
+	} else if unit == "year" {
+		month, days = time.January, 366
+	}
+	first = (time.Date(year, month, 1, 0, 0, 0, 0, time.UTC).Unix() - zone.Epoch) / secondsPerDay
+	return first, first + days
+}
+
+// Near implements row.Formula. No zone is a whole day from UTC, so a moment can only be in the bucket before or the one after.
+func (f formula) Near(value row.Cell) (cells []row.Cell) {
+	day := value.Int()
+	if day < firstDay-400 || day > endDay+400 { // no bucket is that far out, in any zone
+		return []row.Cell{value}
+	}
+	days := []int64{day}
+	f.root.has(func(p *part) bool {
+		if !p.takesZone() {
+			return false
+		}
+		unit := string(p.constant)
+		first, later := bucketOf(unit, day)
+		next, _ := bucketOf(unit, later)
+		if _, most := f.zone.Offsets((day-1)*secondsPerDay, day*secondsPerDay); most > 0 {
+			first, _ = bucketOf(unit, day-1)
+		}
+		if least, _ := f.zone.Offsets(next*secondsPerDay, (next+1)*secondsPerDay); least < 0 {
+			days = append(days, next)
+		}
+		days = append(days, first)
+		return false
+	})
+	slices.Sort(days)
+	for _, day := range slices.Compact(days) {
+		cells = append(cells, row.AppendInt(nil, day))
+	}
+	return cells
 }
 
 func floorDiv(a, b int64) int64 {

@@ -3,7 +3,7 @@ package zone
 import (
 	"context"
 	"errors"
-	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -11,199 +11,230 @@ import (
 	"time"
 )
 
-// Source is where a Book gets its rules. Its methods may block, and a Book calls one at a time.
+// Source is where a Book gets its rules. Its methods may block.
 type Source interface {
 	Names() ([]string, error)
-	Changes(names ...string) ([][]Change, error)
+	// Changes reads each zone before it takes the next name.
+	Changes(names iter.Seq[string], found func([]Change)) error
 }
 
-// Book is a Finder that asks its Source for each zone when that is first wanted, and never waits for it.
+// Book is a Finder that asks its Source for each zone when that is first wanted, and never waits for it. One goroutine reads
+// all the zones that are wanted, in one session, and first those that most queries wait for.
 type Book struct {
-	source    Source
-	asking    sync.Mutex
-	confirmed uint64 // the run of Confirm's last success
+	source Source
 
 	mu      sync.RWMutex
-	rules   map[string]*Rules // by name in lower case; nil for a zone that has yet to be read
-	pending map[string]*Pending
-	failing bool // the latest question has failed
+	edition *edition
+	run     uint64 // as Outlived was last told
+}
+
+// edition is what a Book has read since it last forgot all. Book.mu guards it.
+type edition struct {
+	names   map[string]string // in lower case, each with the name by which the source has that zone; nil until they are read
+	rules   map[string]*Rules
+	pending []*Pending // the oldest first; a goroutine is reading exactly if there are any
+	failed  time.Time
 }
 
 // Pending is the error for a zone whose rules are being read.
 type Pending struct {
-	done    context.Context // ends with the question, or with the patience for it
-	failing bool            // the question before this one has failed
+	name   string
+	wanted int // how many times
+	failed bool
+	done   chan struct{}
 }
-
-// patience bounds the wait for one question. Postgres needs a small part of it.
-const patience = time.Second
 
 // Error goes to clients, so it leaves out the failure, which may have Postgres's address.
 func (p *Pending) Error() string {
 	return "the node has yet to read the rules of the time zone from Postgres"
 }
 
-// Patiently repeats a try that fails with Pending, for as long as the Source answers promptly. It calls stepAside before each wait.
-func Patiently(try func() error, stepAside func()) error {
-	for last := (*Pending)(nil); ; {
+// Outcome reports whether the zone is worth asking for again, and if so whether the source has failed to give it.
+func (p *Pending) Outcome() (done, failed bool) {
+	select {
+	case <-p.done:
+		return true, p.failed
+	default:
+		return false, false
+	}
+}
+
+// Patiently repeats a try that fails with Pending, until the Source fails.
+func Patiently(try func() error) error {
+	for {
 		err := try()
 		p, isPending := errors.AsType[*Pending](err)
-		if !isPending || p == last || p.failing {
+		if !isPending {
+			return err
+		} else if <-p.done; p.failed {
 			return err
 		}
-		stepAside()
-		<-p.done.Done()
-		last = p
 	}
 }
 
 // NewBook returns a book that has asked nothing yet.
-func NewBook(source Source) *Book { return &Book{source: source, pending: map[string]*Pending{}} }
+func NewBook(source Source) *Book {
+	b := &Book{source: source}
+	b.Forget()
+	return b
+}
+
+// Forget has each zone read again when it is next wanted.
+func (b *Book) Forget() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.edition = &edition{rules: map[string]*Rules{}}
+}
+
+// Outlived reports whether the source's server is in another run than at the last call. That is how a server gets other data: a
+// session of Postgres keeps each zone as it first read it.
+func (b *Book) Outlived(run uint64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	was := b.run
+	b.run = run
+	return run != was
+}
 
 // Find implements Finder. A name that the source lacks costs it nothing, once the names have been read.
 func (b *Book) Find(name string) (*Rules, error) {
 	key := strings.ToLower(name)
 	b.mu.RLock()
-	rules, exists := b.rules[key]
-	hasNames := b.rules != nil
+	rules := b.edition.rules[key]
 	b.mu.RUnlock()
-	switch {
-	case rules != nil:
+	if rules != nil {
 		return rules, nil
-	case !hasNames:
-		return nil, b.ask("", b.readNames)
-	case !exists:
-		return nil, unknown(name)
 	}
-	return nil, b.ask(key, func() error { return b.readRules(key) })
-}
-
-// read fills in the rules of some zones, unless the source has lost their names.
-func (b *Book) read(all map[string]*Rules, keys ...string) error {
-	keys = slices.DeleteFunc(keys, func(key string) bool { _, exists := all[key]; return !exists })
-	changes, err := b.source.Changes(keys...)
-	if err != nil {
-		return err
-	}
-	for i, key := range keys {
-		all[key] = New(key, changes[i])
-	}
-	return nil
-}
-
-// replace is called only by a question that has its turn. Such a question can therefore read b.rules without the lock.
-func (b *Book) replace(rules map[string]*Rules) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.rules = rules
+	e := b.edition
+	switch {
+	case e.rules[key] != nil:
+		return e.rules[key], nil
+	case e.names == nil:
+		key = "" // all wait together, so that made-up names take no room
+	case e.names[key] == "":
+		return nil, unknown(name)
+	}
+	i := slices.IndexFunc(e.pending, func(p *Pending) bool { return p.name == key })
+	if i < 0 {
+		if i, e.pending = len(e.pending), append(e.pending, &Pending{name: key, done: make(chan struct{})}); i == 0 {
+			go b.read(e, e.pending[0], time.Until(e.failed.Add(restAfterFailure)))
+		}
+	}
+	e.pending[i].wanted++
+	return nil, e.pending[i]
 }
 
-func (b *Book) readRules(key string) error {
-	if b.rules[key] != nil {
+// restAfterFailure keeps a Postgres that is in trouble from more than one login a second.
+const restAfterFailure = time.Second
+
+// read answers questions, from a first one on, until there is none.
+func (b *Book) read(e *edition, asked *Pending, after time.Duration) {
+	time.Sleep(after)
+	var err error
+	if asked.name == "" {
+		var names map[string]string
+		if names, err = b.names(); err == nil {
+			b.answer(e, asked, func() { e.names = names })
+		}
+	} else {
+		questions := func(yield func(string) bool) {
+			for asked != nil && yield(b.nameInSource(e, asked.name)) {
+			}
+		}
+		err = b.source.Changes(questions, func(changes []Change) {
+			rules := New(asked.name, changes)
+			asked = b.answer(e, asked, func() { e.rules[rules.Name] = rules })
+		})
+	}
+	if err != nil && asked != nil {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		e.failed = time.Now()
+		e.endAll(e == b.edition)
+	}
+}
+
+func (b *Book) nameInSource(e *edition, name string) string {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return e.names[name]
+}
+
+// answer ends a question, and returns the next one, or nil.
+func (b *Book) answer(e *edition, p *Pending, note func()) *Pending {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	note()
+	close(p.done)
+	if e.pending = slices.DeleteFunc(e.pending, func(q *Pending) bool { return q == p }); e != b.edition {
+		e.endAll(false)
+	}
+	if len(e.pending) == 0 {
 		return nil
 	}
-	all := maps.Clone(b.rules)
-	err := b.read(all, key)
-	b.replace(all)
-	return err
+	return slices.MaxFunc(e.pending, func(p, q *Pending) int { return p.wanted - q.wanted })
 }
 
-// names returns the rules of a book that has read no zone.
-func (b *Book) names() (map[string]*Rules, error) {
+func (e *edition) endAll(failed bool) {
+	for _, p := range e.pending {
+		p.failed = failed
+		close(p.done)
+	}
+	e.pending = nil
+}
+
+// names returns those of an edition.
+func (b *Book) names() (map[string]string, error) {
 	names, err := b.source.Names()
-	if err != nil {
-		return nil, err
-	}
-	all := make(map[string]*Rules, len(names))
+	all := make(map[string]string, len(names))
 	for _, name := range names {
-		all[strings.ToLower(name)] = nil
+		all[strings.ToLower(name)] = name
 	}
-	return all, nil
+	for _, pair := range renamed {
+		for i, name := range pair {
+			if key, other := strings.ToLower(name), strings.ToLower(pair[1-i]); all[key] == "" && all[other] != "" {
+				all[key] = all[other]
+			}
+		}
+	}
+	return all, err
 }
 
-func (b *Book) readNames() error {
-	if b.rules != nil {
-		return nil
-	}
-	all, err := b.names()
-	b.replace(all)
-	return err
-}
-
-// ErrChanged says that whatever has used a Book's rules must start again.
-var ErrChanged = errors.New("the rules of a time zone have changed in Postgres")
-
-// Confirm reads the rules again, unless it has done so for this run of the source's server. That is how a server gets other
-// data: a session of Postgres keeps each zone as it first read it. The error is ErrChanged, once, or else the source's.
-// One goroutine may call it.
-func (b *Book) Confirm(run uint64) error {
-	if run == b.confirmed {
-		return nil
-	}
-	err := b.inTurn(b.reread)
-	if err == nil || errors.Is(err, ErrChanged) {
-		b.confirmed = run
-	}
-	return err
-}
-
-// Watch reads the rules again each hour, until the context ends. If the files of a running Postgres are replaced, its new
-// sessions have other rules than its old ones, and nothing announces that. A question that fails waits for the next hour.
-func (b *Book) Watch(ctx context.Context, changed func(error)) {
+// Watch reads the rules again each hour, until the context ends, and tells if any have changed. If the files of a running Postgres
+// are replaced, its new sessions have other rules than its old ones, and nothing announces that. A question that fails waits for the
+// next hour.
+func (b *Book) Watch(ctx context.Context, changed func()) {
 	for hours := time.Tick(time.Hour); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-hours:
 		}
-		if err := b.inTurn(b.reread); errors.Is(err, ErrChanged) {
-			changed(err)
+		if b.isOutdated() {
+			changed()
 		}
 	}
 }
 
-// reread asks for the names, and for each zone that has been read. It replaces all of those, or none.
-func (b *Book) reread() error {
-	was := b.rules
-	if was == nil {
-		return nil
+func (b *Book) isOutdated() (outdated bool) {
+	b.mu.RLock()
+	had, used := b.edition.names, maps.Clone(b.edition.rules)
+	b.mu.RUnlock()
+	if had == nil {
+		return false
+	} else if names, err := b.names(); err != nil || !maps.Equal(names, had) {
+		return err == nil
 	}
-	used := slices.DeleteFunc(slices.Sorted(maps.Keys(was)), func(key string) bool { return was[key] == nil })
-	all, err := b.names()
-	if err == nil {
-		err = b.read(all, slices.Clone(used)...)
+	var asked *Rules
+	questions := func(yield func(string) bool) {
+		for _, asked = range used {
+			if outdated || !yield(had[asked.Name]) {
+				return
+			}
+		}
 	}
-	if err != nil {
-		return err
-	}
-	b.replace(all)
-	if changed := slices.DeleteFunc(used, func(key string) bool { return all[key] == was[key] }); len(changed) > 0 {
-		return fmt.Errorf("%w: %s", ErrChanged, strings.Join(changed, ", "))
-	}
-	return nil
-}
-
-func (b *Book) inTurn(question func() error) error {
-	b.asking.Lock()
-	defer b.asking.Unlock()
-	return question()
-}
-
-// ask starts a question, unless that is under way.
-func (b *Book) ask(key string, question func() error) *Pending {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.pending[key] == nil {
-		done, end := context.WithTimeout(context.Background(), patience)
-		b.pending[key] = &Pending{done, b.failing}
-		go func() {
-			defer end()
-			err := b.inTurn(question)
-			b.mu.Lock()
-			defer b.mu.Unlock()
-			delete(b.pending, key)
-			b.failing = err != nil
-		}()
-	}
-	return b.pending[key]
+	_ = b.source.Changes(questions, func(changes []Change) { outdated = !slices.Equal(changes, asked.changes) })
+	return outdated
 }

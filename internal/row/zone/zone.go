@@ -134,13 +134,31 @@ func (z *Rules) Offset(at int64) int64 {
 		}
 		at -= newYear(year) - newYear(twin)
 	}
+	return z.changes[z.changeAt(at)].Offset
+}
+
+// changeAt returns the place of the change that holds at a moment before End.
+func (z *Rules) changeAt(at int64) int {
 	after, _ := slices.BinarySearchFunc(z.changes, at, func(c Change, at int64) int {
 		if c.At <= at {
 			return -1
 		}
 		return 1
 	})
-	return z.changes[max(after, 1)-1].Offset
+	return max(after, 1) - 1
+}
+
+// Offsets returns bounds for the zone's offsets from one moment to another.
+func (z *Rules) Offsets(from, to int64) (least, most int64) {
+	if to >= End {
+		from = min(from, newYear(endYear-40))
+	}
+	changes := z.changes[z.changeAt(from) : z.changeAt(to)+1]
+	least, most = changes[0].Offset, changes[0].Offset
+	for _, c := range changes {
+		least, most = min(least, c.Offset), max(most, c.Offset)
+	}
+	return least, most
 }
 
 // UTC has no changes.

@@ -10,6 +10,9 @@ import (
 // FirstComputedSeed is the first seed whose queries have computed columns.
 const FirstComputedSeed = 16 << 32
 
+// FirstZonedSeed is the first seed whose computed columns are all days, months or the like.
+const FirstZonedSeed = FirstComputedSeed + 1<<31
+
 var zones = []any{"UTC", "America/New_York", "Pacific/Kiritimati", "Asia/Kathmandu", "Etc/GMT+12"}
 
 // addOperands gives each table columns that the functions take.
@@ -163,9 +166,11 @@ type expressionWriter struct {
 
 func (e *expressionWriter) any() any {
 	switch n := e.IntN(100); {
-	case n < 35:
+	case e.theme == zoned && n < 20:
+		return []any{"coalesce", e.bucket(), Pick(e, e.bucket(), "2000-01-01")}
+	case e.theme != zoned && n < 35:
 		return e.arithmetic(2)
-	case n < 60:
+	case e.theme == zoned || n < 60:
 		return e.bucket()
 	case n < 80:
 		return e.inJSON(Pick(e, "number", "number", "text", "boolean"))

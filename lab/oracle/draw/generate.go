@@ -40,6 +40,8 @@ type generator struct {
 // Case returns the same case for the same seed.
 func Case(seed uint64) *cases.Case {
 	switch {
+	case seed >= FirstZonedSeed:
+		return themedCase(seed, seed-FirstZonedSeed, zoned)
 	case seed >= FirstComputedSeed:
 		return themedCase(seed, seed-FirstComputedSeed, computes)
 	case seed >= FirstLongMeasureSeed:
@@ -70,7 +72,10 @@ const (
 	ranks          // ranking.go
 	computes       // computed.go
 	measured       // measure.go
+	zoned          // computed.go
 )
+
+func (t theme) computes() bool { return t == computes || t == zoned }
 
 // themedCase is otherwise like the nth of one of the earlier kinds.
 func themedCase(seed, n uint64, theme theme) *cases.Case {
@@ -82,13 +87,13 @@ func themedCase(seed, n uint64, theme theme) *cases.Case {
 
 func shortCase(seed uint64, theme theme) *cases.Case {
 	g := newGenerator(seed, theme)
-	if theme == measured || theme == computes && seed%4 == 1 {
+	if theme == measured || theme.computes() && seed%4 == 1 {
 		defer g.measures()
 	}
-	if theme == computes {
+	if theme.computes() {
 		defer g.computations()
 	}
-	if theme == ranks || (theme == computes || theme == measured) && seed%5 == 0 {
+	if theme == ranks || (theme.computes() || theme == measured) && seed%5 == 0 {
 		defer g.rankings()
 	}
 	if g.knobs(); seed >= FirstLagSeed {
@@ -133,7 +138,7 @@ func newGenerator(seed uint64, theme theme) *generator {
 	}
 	if g.tables(); theme == compares {
 		g.addPeers()
-	} else if theme == computes {
+	} else if theme.computes() {
 		g.addOperands()
 	}
 	g.rules()
