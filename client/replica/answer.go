@@ -285,7 +285,7 @@ func (r *Replica) holds(c *query.Cond, t *row.Table, data row.Row) bool {
 	case query.Lookup:
 		return true
 	}
-	return c.Test(t, data)
+	return c.TestAmongMany(t, data, &r.lists)
 }
 
 // joined returns the rows of q's table that belong to the parent, in no order.

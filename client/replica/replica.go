@@ -12,6 +12,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -39,6 +40,7 @@ type Replica struct {
 	unknowns unknowns
 	touched  touches
 	meter    meter
+	lists    query.Lists
 	written  map[Item]bool // the rows that pending writes name
 	Pending  *Span         // the writes that are laid, or nil; new rows of answers keep it
 

@@ -29,6 +29,7 @@ func (p *Plan) planAggregate(n *Node) {
 		return query.NamesKey(sub.Query.On, n.Query.Table) && !sub.isRoutedByConstants()
 	})
 	n.rests = n.mayRest()
+	n.computes = slices.DeleteFunc(slices.Clone(n.Query.Aggregate.Columns()), func(c int) bool { return !row.IsComputed(c) })
 	for i := 0; !n.keepsKeys && i < len(n.below); i++ {
 		q := n.below[i].Query
 		n.below[i].undriven = access.NewSource(q.Table, q.On, conjunction(n.below[i].Source.Tests), nil, p.secret)
@@ -184,6 +185,9 @@ func (k *counter) count(t *tally.Total, cells row.Row, of tally.Class, sign int)
 			return false
 		}
 	}
+	for _, column := range k.node.computes {
+		s.Steps().PayFor(q.Table, cells, column)
+	}
 	g, more := &t.Whole, tally.Terms{Rows: 1, Values: 1}
 	if k.node.hasSubtotals() {
 		s.key = q.AppendGroup(row.Row(s.key[:0]).Append(row.Cell(of)), cells)
@@ -273,17 +277,18 @@ func (k *counter) showTotal(w *window, t *tally.Total) {
 	q := k.node.Query
 	var ofRoom, cellsRoom [96]byte
 	of := k.appendOf(ofRoom[:0], w)
-	show := func(g *tally.Group, work int) {
-		var cells row.Row
+	show := func(g *tally.Group) {
+		cells, work := row.Row(nil), 1
 		if g.Rows > 0 && (q.Aggregate.Top == nil || g.IsListed()) {
+			work += g.PrintWork()
 			cells = g.AppendValues(k.appendKeyCells(cellsRoom[:0], of, raw.Bytes(g.Key)), q)
 		}
-		if k.stage.Spend(1 + work); !slices.Equal(cells, g.Shown.Cells()) {
+		if k.stage.Spend(work); !slices.Equal(cells, g.Shown.Cells()) {
 			k.show(g, cells)
 		}
 	}
 	for _, g := range k.chooseTop(t) {
-		show(g, 0)
+		show(g)
 	}
 	t.Settle(show)
 }
@@ -296,10 +301,11 @@ func (k *counter) chooseTop(t *tally.Total) (moved []*tally.Group) {
 	}
 	for _, g := range t.Touched {
 		var rank []byte
-		if s.Spend(1); g.Rows > 0 {
+		if s.Spend(1 + g.ResultWork(q)); g.Rows > 0 {
 			cells := row.Row(k.appendKeyCells(nil, nil, raw.Bytes(g.Key)).Cell(row.AggregateGroup))
 			if s.piece = top.RankOf(s.piece[:0], cells.Append(g.Result(q))); s.Passes(top.Table, top.Bounds.Conjuncts(), s.piece) {
 				rank = top.AppendSortKey(nil, s.piece)
+				s.Work += len(rank) / bytesPerWork
 			}
 		}
 		t.Rank(g, rank)

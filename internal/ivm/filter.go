@@ -96,7 +96,7 @@ func (f *Filter) locate(v *View, n *Node, cells row.Row) position {
 	}
 	l := &v.lists[n.number]
 	if w := l.windowFor(n, f.Hasher.Key(0, f.key), cells); w != nil {
-		return l.locate(n, w, cells)
+		return l.locate(n, w, cells, &f.steps)
 	}
 	return position{}
 }

@@ -140,7 +140,7 @@ func (s *stage) change(c *store.Change) {
 	had, stays := n.passesBoth(&s.Reader, c)
 	if had {
 		if w = s.windowOf(c.Old.Row); w != nil {
-			was = s.locate(n, w, c.Old.Row)
+			was = s.locate(n, w, c.Old.Row, s.Steps())
 		}
 	}
 	// If the row was judged before and its subqueries depend on nothing that changed, they have the same answers. Should
@@ -148,12 +148,12 @@ func (s *stage) change(c *store.Change) {
 	sameVerdict := stays && was.inside && !c.Alters(n.decides)
 	switch {
 	case sameVerdict && !was.found:
-	case sameVerdict && n.Query.Table.Compare(n.order, c.Old.Row, c.New.Row) == 0:
+	case sameVerdict && s.Steps().Compare(n.Query.Table, n.order, c.Old.Row, c.New.Row) == 0:
 		s.replace(was.index, s.entryOf(c.New))
 	case sameVerdict:
 		kept := verdict{s.entries[was.index].passes, s.evidenceAt(was.index)}
 		s.remove(w, was.index)
-		if now := s.locate(n, w, c.New.Row); now.inside {
+		if now := s.locate(n, w, c.New.Row, s.Steps()); now.inside {
 			if now.found { // an outdated entry of this row (common.go)
 				metOutdatedEntry.Take()
 				s.remove(w, now.index)
@@ -180,7 +180,7 @@ func (s *stage) judgeAgain(found store.Stored) {
 		s.rankAgain(w, found)
 		return
 	}
-	at := s.locate(s.node, w, found.Row)
+	at := s.locate(s.node, w, found.Row, s.Steps())
 	if !at.inside {
 		return
 	}

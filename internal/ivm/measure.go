@@ -120,6 +120,7 @@ func (s *stage) totalFor(n *Node, parent row.Row) *tally.Group {
 func (s *stage) appendTotals(evidence []rows.Row, parent row.Row) []rows.Row {
 	for _, n := range s.node.measures {
 		if g := s.totalFor(n, parent); g != nil && g.Rows > 0 {
+			s.Spend(g.PrintWork())
 			of := n.Query.AppendOf(nil, n.Query.Aggregate.NameIn(s.Args), parent)
 			s.piece = g.AppendValues(s.piece[:0].Append(row.Cell(of)).Append(row.Cell{}), n.Query)
 			evidence = append(evidence, s.copyOf(row.Aggregates, store.Stored{Row: s.piece, Version: unknownVersion}))

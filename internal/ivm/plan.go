@@ -87,6 +87,7 @@ type Node struct {
 
 	keepsKeys bool    // of an aggregate: see planAggregate
 	rests     bool    // of an aggregate or sums: see resting.go
+	computes  []int   // of an aggregate: the computed columns that it adds up or groups by
 	tests     []*Node // of sums: one for each test that the subtotals defer
 
 	// Of a subquery:

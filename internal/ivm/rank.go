@@ -67,7 +67,13 @@ func (s *stage) rank(found store.Stored) ranked {
 	}
 	for _, m := range n.measures { // only now, since reading a total may judge other rows
 		if total := s.totalFor(m, found.Row); total != nil {
+			s.Spend(total.ResultWork(m.Query))
 			read[m.Ranks] = row.Row{}.Append(total.Result(m.Query))
+		}
+	}
+	for _, source := range by.Sources {
+		if cells := read[source.Subquery]; cells != nil && row.IsComputed(source.Column) {
+			s.Steps().PayFor(source.Table(), cells, source.Column)
 		}
 	}
 	s.piece = by.AppendRank(s.piece[:0], func(source query.RankSource) row.Row { return read[source.Subquery] })

@@ -5,6 +5,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/query/compile"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/mapped"
 )
@@ -90,7 +91,7 @@ func (s *stage) keepRead() {
 func (s *stage) sortRead() (count, bytes int) {
 	s.keepRead()
 	if n := s.node; len(s.read) > 1 {
-		slices.SortFunc(s.read, func(a, b candidate) int { return n.Query.Table.Compare(n.order, a.row.Cells(), b.row.Cells()) })
+		access.Sort(&s.Reader, n.Query.Table, n.order, s.read, func(c candidate) row.Row { return c.row.Cells() })
 		s.read = slices.CompactFunc(s.read, func(a, b candidate) bool { return a.row.SameKey(b.row) })
 	}
 	count, bytes = s.rows, s.bytes

@@ -86,6 +86,8 @@ type Input struct {
 	Loans    Loans           // optional, for Hydrate
 	// Pause, if set, is called after each slice of work, with the work done so far. It returns false to abandon the pass.
 	Pause func(work int) bool
+	// Late, if set, is asked every few microseconds of work whether the slice has taken too long, and is to end before its work is done.
+	Late func() bool
 }
 
 // Output is what one pass of a view gives.
@@ -162,15 +164,16 @@ func (v *View) Repair(env *Env, in Input) Output { return v.execute(env, in, (*p
 type pass struct {
 	access.Reader
 	*View
-	env     *Env
-	in      Input
-	split   row.Split // of the view's args
-	fresh   bool      // the view is being hydrated
-	stage   stage
-	reading stage // of a measure, while its list has it read a total
-	out     Output
-	router  routing.Router
-	judge   judge
+	env      *Env
+	in       Input
+	split    row.Split // of the view's args
+	fresh    bool      // the view is being hydrated
+	sliceEnd int       // the Work at which the present slice ends
+	stage    stage
+	reading  stage // of a measure, while its list has it read a total
+	out      Output
+	router   routing.Router
+	judge    judge
 
 	deltas        []rows.Member   // of the result's rows
 	exports       [][]rows.Member // likewise, for each export
@@ -216,6 +219,9 @@ type abort struct{ err error }
 // sliceWork is the work between two calls of Input.Pause: about half a millisecond.
 const sliceWork = 1250
 
+// glanceWork is the work between two calls of Input.Late.
+const glanceWork = 32
+
 func or(tuned, normal int) int {
 	if tuned != 0 {
 		return tuned
@@ -227,7 +233,8 @@ func (v *View) execute(env *Env, in Input, body func(*pass)) (out Output) {
 	p := passes.Get().(*pass)
 	p.View, p.env, p.in, p.out, p.fresh = v, env, in, Output{}, false
 	p.Store, p.Advisor, p.Tuning, p.Trace = in.Snapshot, env.Advisor, env.Tuning.Tuning, env.Trace
-	p.Work, p.PauseAt = 0, or(env.Tuning.SliceWork, sliceWork)
+	p.Work = 0
+	p.beginSlice()
 	p.split.Reset(v.args)
 	p.router.Begin(v.plan.Routing, &v.routes, env.Hasher, p.slack())
 	v.active, v.retained.table, p.judge.remembered = p, env.Rows, 0
@@ -253,11 +260,26 @@ func (v *View) execute(env *Env, in Input, body func(*pass)) (out Output) {
 	return p.out
 }
 
+func (p *pass) beginSlice() {
+	p.sliceEnd = p.Work + or(p.env.Tuning.SliceWork, sliceWork)
+	p.planPause()
+}
+
+func (p *pass) planPause() {
+	if p.PauseAt = p.sliceEnd; p.in.Late != nil {
+		p.PauseAt = min(p.sliceEnd, p.Work+glanceWork)
+	}
+}
+
 func (p *pass) pause() {
+	if p.Work < p.sliceEnd && (p.in.Late == nil || !p.in.Late()) {
+		p.planPause()
+		return
+	}
 	if p.plan.Kind == compile.ValueSet && p.Work >= sliceWork || p.plan.speculative && p.fresh && p.Work >= mostSpeculation {
 		panic(abort{errTooBroad})
 	}
-	if p.PauseAt = p.Work + or(p.env.Tuning.SliceWork, sliceWork); p.in.Pause != nil && !p.in.Pause(p.Work) {
+	if p.beginSlice(); p.in.Pause != nil && !p.in.Pause(p.Work) {
 		panic(abort{ErrAbandoned})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -97,9 +98,9 @@ type position struct {
 	inside bool // the window is complete, or the row does not come after its last entry
 }
 
-func (l *list) locate(n *Node, w *window, cells row.Row) position {
+func (l *list) locate(n *Node, w *window, cells row.Row, steps *query.Steps) position {
 	from, to := l.span(w)
-	compare := func(i int) int { return n.Query.Table.Compare(n.order, cells, l.entries[from+i].row.Cells()) }
+	compare := func(i int) int { return steps.Compare(n.Query.Table, n.order, cells, l.entries[from+i].row.Cells()) }
 	if from < to {
 		l.entries[from].row.Prefetch()
 		l.entries[to-1].row.Prefetch()

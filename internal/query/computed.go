@@ -150,17 +150,10 @@ func (b *binder) numbered(t *Template) (*queryTemplate, error) {
 
 // cellOf is Table.Cell for a test, which pays for a computed one.
 func cellOf(t *row.Table, r *row.Split, column int, steps *Steps) row.Cell {
-	c := t.Computed(column)
-	if c == nil {
-		return r.Cell(column)
+	if row.IsComputed(column) {
+		return steps.Cell(t, r.Row, column)
 	}
-	steps.Left -= c.Steps
-	for _, from := range c.From {
-		if t.Type(from).Kind == row.JSON {
-			steps.Left -= len(r.Cell(from)) / jsonBytesPerStep
-		}
-	}
-	return c.Value(r.Row)
+	return r.Cell(column)
 }
 
 // findStored is FindColumn for a use that no computed column can have.

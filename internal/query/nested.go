@@ -101,7 +101,7 @@ func compareNested(a, b *NestedTest) int {
 }
 
 // jsonBytesPerStep is how fast the text of a JSON cell is passed over.
-const jsonBytesPerStep = 8
+const jsonBytesPerStep = 2
 
 // testNested decides a Nested condition for its column's cell.
 func (c *Cond) testNested(t *row.Type, cell row.Cell, values row.Row, steps *Steps) bool {
@@ -144,6 +144,14 @@ func (c *Cond) testNested(t *row.Type, cell row.Cell, values row.Row, steps *Ste
 // testElements follows Postgres's @> and &&, for which NULL equals nothing and yet is not unknown.
 func testElements(op Op, t *row.Type, elements, values row.Row, steps *Steps) bool {
 	all := op == Contains || op == NotContains
+	if !all && len(values) > shortList {
+		for element := range elements.All() {
+			if element != nil && listed(t, values, element, steps) {
+				return op == Overlaps
+			}
+		}
+		return op == NotOverlaps
+	}
 	for len(values) > 0 {
 		var value row.Cell
 		if value, values = values.Next(); (value != nil && contains(t, elements, value, steps)) != all {

@@ -105,6 +105,9 @@ func (r *Ranking) AppendRank(dst row.Row, found func(RankSource) row.Row) row.Ro
 	return dst
 }
 
+// Table returns the one whose rows the source reads.
+func (s RankSource) Table() *row.Table { return s.of }
+
 // Value takes the row that the source has found, or nil.
 func (s RankSource) Value(found row.Row) row.Cell {
 	if found != nil {

@@ -12,31 +12,13 @@ import (
 )
 
 // Test decides a Local condition for a row of the table.
-func (c *Cond) Test(t *row.Table, r row.Row) bool {
+func (c *Cond) Test(t *row.Table, r row.Row) bool { return c.TestAmongMany(t, r, nil) }
+
+// TestAmongMany is Test for one of many rows, all of which are given the same Lists.
+func (c *Cond) TestAmongMany(t *row.Table, r row.Row, lists *Lists) bool {
 	var split row.Split
 	split.Reset(r)
-	return c.TestWith(t, &split, nil, &Steps{Left: math.MaxInt})
-}
-
-// Steps meters a test. One test of one row can take a second, such as a long pattern that nearly matches everywhere in a
-// long text, so its caller must be able to pause it or give it up.
-type Steps struct {
-	Left int
-	// Refill, if set, is called when none is left. It must add some, or panic.
-	Refill func()
-}
-
-// take reports whether the test may go on.
-func (s *Steps) take(n int) bool {
-	s.Left -= n
-	return s.Left > 0 || s.refill()
-}
-
-func (s *Steps) refill() bool {
-	if s.Refill != nil {
-		s.Refill()
-	}
-	return s.Left > 0
+	return c.TestWith(t, &split, nil, &Steps{Left: math.MaxInt, Lists: lists})
 }
 
 // TestWith is Test for a condition in a plan, whose values are in the args of a Form. It counts down a step for
@@ -84,7 +66,7 @@ func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split, steps *Step
 	case cell == nil:
 		return false
 	case c.Op == In || c.Op == NotIn:
-		return contains(t, c.Args(args), cell, steps) == (c.Op == In)
+		return listed(t, c.Args(args), cell, steps) == (c.Op == In)
 	}
 	value := c.Args(args).Cell(0)
 	if !steps.take(t.CompareCost(cell, value)) {
@@ -169,7 +151,6 @@ func (c *Cond) follows(t *row.Table, r *row.Split, cursor row.Row, steps *Steps)
 	return c.Inclusive
 }
 
-// A step is the time of comparing one value of a list.
 const runeSteps, skipsPerStep, scannedPerStep = 4, 4, 64
 
 // like matches a pattern that does not end in an escape. On a mismatch only the latest % takes more text, which is

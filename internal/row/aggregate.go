@@ -110,12 +110,24 @@ func shiftDigits(n *big.Int, places int) {
 	}
 }
 
-// Digits is about how long the sum of the numerics is, and so what Numeric costs.
+// Parts returns how many different numbers of decimals its terms have.
+func (s *Sum) Parts() int { return len(s.parts) }
+
+// Digits is about how long the sum of the numerics is.
 func (s *Sum) Digits() (digits int) {
 	for _, p := range s.parts {
-		digits += p.scale + p.digits.BitLen()/3
+		digits = max(digits, p.scale, p.digits.BitLen()/3)
 	}
 	return digits
+}
+
+// Size is about the memory that the sum points to.
+func (s *Sum) Size() (bytes int) {
+	const perPart = 80
+	for _, p := range s.parts {
+		bytes += perPart + p.digits.BitLen()/8
+	}
+	return bytes
 }
 
 // Numeric returns the sum as a numeric's cell, with no trailing zeros after its point.

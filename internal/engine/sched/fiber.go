@@ -41,11 +41,16 @@ type Fiber struct {
 	err      error
 	retainer rows.Retainer
 
-	// With a meter, the present slice is charged at a rate. It also notes its work by the plain prices, and its time.
-	meter        *Meter
-	clock        func() time.Duration
-	rate         rate
-	priced, took time.Duration
+	// With a meter, the present slice is charged at a rate. It also notes its work by the plain prices.
+	meter  *Meter
+	rate   rate
+	priced time.Duration
+
+	// With a clock, each slice is timed.
+	clock      func() time.Duration
+	since      time.Duration // when the present slice got its core
+	took       time.Duration
+	overranFor time.Duration // how long the slice before took, if that was far more than it cost
 
 	memory       int     // as Task.SetMemory last gave it
 	continuedFor *Client // among whose account's continued tasks the present slice counts, even if the payer changes meanwhile
@@ -83,13 +88,25 @@ func (f *Fiber) Slice() {
 }
 
 func (f *Fiber) goOn() {
-	if f.meter == nil {
+	if f.clock == nil {
 		f.next()
 		return
 	}
-	began := f.clock()
+	f.since = f.clock()
 	f.next()
-	f.took = f.clock() - began
+	f.took = f.clock() - f.since
+}
+
+// Late reports whether the present slice is used up by the clock, whatever its work has cost. The next Spend then pauses.
+func (f *Fiber) Late() bool { return f.clock != nil && f.clock()-f.since >= tolerance*f.slice }
+
+// chargeOverrun has a step pay for its time if two slices in a row have taken far more than their price. One alone may have met a
+// pause of the process.
+func (f *Fiber) chargeOverrun() {
+	before := f.overranFor
+	if f.overranFor = 0; f.took >= tolerance*max(f.slice, f.cost) {
+		f.overranFor, f.cost = f.took, max(f.cost, min(f.took, before)/tolerance)
+	}
 }
 
 // TrySlice is Slice for a worker that others are waiting for. It returns false if the step is about to wait for the disk.
@@ -111,7 +128,7 @@ func (f *Fiber) StepAside() {
 // Spend counts work that the step has done, and pauses it if its slice is used up. If Spend returns false, the step must
 // return without delay.
 func (f *Fiber) Spend(cost time.Duration) bool {
-	if f.Spent(cost); f.cost >= f.slice && !f.abandoned {
+	if f.Spent(cost); (f.cost >= f.slice || f.Late()) && !f.abandoned {
 		f.expected = SliceTime
 		f.yield(struct{}{})
 	}
@@ -141,7 +158,7 @@ func (q *Queue) newFiber(t *Task) *Fiber {
 	if f.class = t.class; f.class.KeepsUp() {
 		q.keepingUp++
 	}
-	f.slice, f.rate = q.sliceFor(f), atPar
+	f.slice, f.rate, f.clock = q.sliceFor(f), atPar, q.Clock
 	return f
 }
 

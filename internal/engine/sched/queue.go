@@ -17,7 +17,7 @@
 // The work of a large change is spread out, and never takes over half of the cores from work that waits (bulk.go). Work is
 // counted in prices (price.go), which a Meter corrects where they are far too low.
 //
-// A task that takes long runs in slices of half a millisecond, and queues again between them. Tasks that have lasted
+// A task that takes long runs in slices of half a millisecond by its prices, or of one by the clock, and queues again between them. Tasks that have lasted
 // for seconds pool some of their turns, so that they end one after another (leaders.go). Clients that are loading share
 // their turns with the one that has waited longest in debt (seniority.go).
 //
@@ -107,7 +107,7 @@ func (t *Task) Retainer() *rows.Retainer { return &t.fiber.retainer }
 // PriceBy has a meter correct the prices of a step. It is for the step's Start.
 func (q *Queue) PriceBy(t *Task, m *Meter) {
 	if q.Clock != nil {
-		t.fiber.meter, t.fiber.clock, t.fiber.rate = m, q.Clock, m.rate()
+		t.fiber.meter, t.fiber.rate = m, m.rate()
 	}
 }
 
@@ -126,7 +126,7 @@ func (t *Task) Ran() time.Duration {
 type Queue struct {
 	// Now is the present, as any duration that only grows. The owner keeps it current.
 	Now time.Duration
-	// Clock, if set, times the slices that have a Meter. Any core calls it. A simulation has none, and so repeats exactly.
+	// Clock, if set, times the slices, and ends those that take far longer than their price. Any core calls it. A simulation has none, and so repeats exactly.
 	Clock func() time.Duration
 	// Cores is how many slices may run at once; 0 means 1.
 	Cores int
@@ -355,7 +355,7 @@ func (q *Queue) End(f *Fiber) {
 	}
 	if f.waited {
 		f.taken, f.waited = q.Now, false
-	} else if f.meter != nil {
+	} else if f.chargeOverrun(); f.meter != nil {
 		f.meter.note(f.priced+TaskPrice, f.took)
 		f.rate = f.meter.rate()
 	}

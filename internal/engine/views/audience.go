@@ -58,16 +58,30 @@ func (a *audience) leave(u *Use) {
 	}
 }
 
-// Users returns how many different users subscribe to the view, which takes a look at each subscriber.
+// Users returns how many different users subscribe to the view. Beyond a few hundred, it takes the rest to be like those.
 func (a *audience) Users() int {
-	if len(a.subscribers()) == 1 {
+	const mostCounted = 256
+	if len(a.subscribers()) <= 1 {
 		return 1
 	}
 	users := map[*sched.Account]bool{}
-	for _, s := range a.subscribers() {
-		users[s.Payer(sched.Opening).Account] = true
+	for i, s := range a.subscribers() {
+		if users[s.Payer(sched.Opening).Account] = true; len(users) == mostCounted {
+			return mostCounted * len(a.subscribers()) / (i + 1)
+		}
 	}
 	return len(users)
+}
+
+// IsShared reports whether the view has several uses, though they may be one user's.
+func (a *audience) IsShared() bool { return a.crowd != nil }
+
+// Audience returns a copy of the view's subscribers, with one for each use.
+func (a *audience) Audience() (all []Subscriber) {
+	for _, s := range a.subscribers() {
+		all = append(all, s.Subscriber)
+	}
+	return all
 }
 
 // account returns who pays for the view's next task: the subscriber that paid last, until that is strained.

@@ -236,7 +236,7 @@ func (d *driver) hash(r *Reader, s *Source) {
 		} else if s.Order == nil {
 			return cmp.Compare(a.place, b.place)
 		}
-		return s.Table.Compare(s.Order, d.rows[a.place].Row, d.rows[b.place].Row)
+		return r.Steps().Compare(s.Table, s.Order, d.rows[a.place].Row, d.rows[b.place].Row)
 	}
 	slices.SortFunc(d.byJoin, compare)
 	d.byJoin = slices.CompactFunc(d.byJoin, func(a, b joined) bool { return compare(a, b) == 0 })

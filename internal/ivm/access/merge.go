@@ -175,7 +175,7 @@ func (m *merger) advance() bool {
 
 func (m *merger) noteHead(s *stream) {
 	if len(m.streams) > 1 && m.source.Order != nil {
-		s.head = m.source.Table.Cell(s.rows[s.at].Row, m.source.Order[0].Column)
+		s.head = m.reader.Steps().Cell(m.source.Table, s.rows[s.at].Row, m.source.Order[0].Column)
 	}
 }
 
@@ -194,10 +194,12 @@ func (m *merger) before(a, b *stream) bool {
 	} else if first := order[0].Compare(t, a.head, b.head); first != 0 {
 		return first < 0
 	}
-	return t.Compare(order[1:], a.rows[a.at].Row, b.rows[b.at].Row) < 0
+	return m.reader.Steps().Compare(t, order[1:], a.rows[a.at].Row, b.rows[b.at].Row) < 0
 }
 
-func (m *merger) compare(a, b row.Row) int { return m.source.Table.Compare(m.source.Order, a, b) }
+func (m *merger) compare(a, b row.Row) int {
+	return m.reader.Steps().Compare(m.source.Table, m.source.Order, a, b)
+}
 
 // load gives a stream its next batch of rows, or a fence. After a pause it goes on where it was.
 func (m *merger) load(s *stream, until int) step {
@@ -211,7 +213,9 @@ func (m *merger) load(s *stream, until int) step {
 		if found.Row == nil {
 			break
 		}
-		tiesWith := func(other store.Stored) bool { return m.source.Table.Compare(s.ties, found.Row, other.Row) == 0 }
+		tiesWith := func(other store.Stored) bool {
+			return s.ties == nil || m.reader.Steps().Compare(m.source.Table, s.ties, found.Row, other.Row) == 0
+		}
 		if len(s.rows) > 0 && !tiesWith(s.rows[0]) {
 			s.ahead = found
 			break
@@ -264,7 +268,7 @@ func (s *stream) fence(failed store.Stored) step {
 
 func (m *merger) sort(s *stream) {
 	if len(s.rows) > 1 {
-		slices.SortFunc(s.rows, func(a, b store.Stored) int { return m.compare(a.Row, b.Row) })
+		Sort(m.reader, m.source.Table, m.source.Order, s.rows, func(found store.Stored) row.Row { return found.Row })
 		m.reader.Spend(len(s.rows))
 	}
 }

@@ -21,6 +21,9 @@ const (
 	stepsAtOnce   = 256 * stepsPerWork // that a test takes before they are counted
 )
 
+// longRow is the most bytes of a row on which no work that lacks a price can take a noticeable time.
+const longRow = 16 << 10
+
 // All is the Want of a request for every row.
 const All = math.MaxInt32
 
@@ -46,6 +49,7 @@ type Reader struct {
 	Tuning  Tuning
 
 	// Work is the work done so far. When it reaches PauseAt, Pause is called, and must move PauseAt on or panic.
+	// A long row brings that forward.
 	Work, PauseAt int
 	Pause         func()
 
@@ -59,6 +63,7 @@ type Reader struct {
 	key      []byte
 	drivers  drivers
 	meter    query.Steps // what it lacks of stepsAtOnce is not yet counted in Work
+	lists    query.Lists
 	split    row.Split
 	// Lookups nest, so those that are under way are a stack: the first depth of these. The rest are kept for reuse.
 	lookups []*lookup
@@ -88,18 +93,27 @@ func (r *Reader) Spend(work int) {
 	}
 }
 
+// Steps returns the meter whose steps become the reader's work.
+func (r *Reader) Steps() *query.Steps {
+	if r.meter.Refill == nil {
+		r.meter = query.Steps{Left: stepsAtOnce, Refill: r.countSteps, Lists: &r.lists}
+	}
+	return &r.meter
+}
+
 // Passes reports whether a row passes tests that have no subquery.
 func (r *Reader) Passes(t *row.Table, tests []*query.Cond, cells row.Row) bool {
+	if len(cells) > longRow && r.Pause != nil {
+		r.PauseAt = 0 // whatever is done with it may take far longer than its price
+	}
 	if len(tests) == 0 {
 		return true
 	}
-	if r.meter.Refill == nil {
-		r.meter = query.Steps{Left: stepsAtOnce, Refill: r.countSteps}
-	}
+	steps := r.Steps()
 	passes := true
 	r.split.Reset(cells)
 	for i := 0; i < len(tests) && passes; i++ {
-		passes = tests[i].TestWith(t, &r.split, r.Args, &r.meter)
+		passes = tests[i].TestWith(t, &r.split, r.Args, steps)
 	}
 	if r.meter.Left <= stepsAtOnce-stepsPerWork {
 		r.countSteps()
@@ -196,6 +210,7 @@ func (r *Reader) Reset() {
 	}
 	clear(r.drivers)
 	r.analysis.forget()
+	r.lists.Forget()
 	r.Store, r.Trace, r.meter.Left, r.split.Row, r.drivers = nil, nil, stepsAtOnce, nil, r.drivers[:0]
 }
 

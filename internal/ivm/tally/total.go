@@ -121,22 +121,18 @@ func (t *Total) Restore(q *query.Query, g *Group, more Terms, sign int) (work in
 	return work
 }
 
-// Settle visits the touched groups in the order in which they were, with the work of printing each. It drops the empty ones.
+// Settle visits the touched groups in the order in which they were. It drops the empty ones.
 // Visit may be nil.
-func (t *Total) Settle(visit func(g *Group, work int)) {
+func (t *Total) Settle(visit func(*Group)) {
 	for _, g := range t.Touched {
-		work := 0
-		if g.touched = false; g.sum != nil {
-			work = g.sum.Digits() / digitsPerWork
-		}
-		if invariants.Enabled && g.Rows < 0 {
+		if g.touched = false; invariants.Enabled && g.Rows < 0 {
 			panic("tally: a row has been taken out of a group that it was not in")
 		} else if g.Rows <= 0 && g != &t.Whole {
 			delete(t.groups, g.Key)
 			t.groupBytes -= g.size()
 		}
 		if visit != nil {
-			visit(g, work)
+			visit(g)
 		}
 	}
 	t.Touched, t.Filling, t.FillingBytes = nil, 0, 0
@@ -212,7 +208,7 @@ func (t *Total) size() int {
 func (g *Group) size() int {
 	size := len(g.Key) + slab.SizeOf[extreme](len(g.extremes)) + g.extremeBytes
 	if g.sum != nil {
-		size += slab.SizeOf[row.Sum](1) + g.sum.Digits()
+		size += slab.SizeOf[row.Sum](1) + g.sum.Size()
 	}
 	return size
 }
@@ -236,11 +232,34 @@ func (g *Group) add(q *query.Query, more Terms, sign, mostExtremes int) (work in
 		g.sum = new(row.Sum)
 	}
 	g.sum.Add(more.Kind, more.Value, sign)
-	return len(more.Value) / digitsPerWork
+	return convertWork(len(more.Value)) + g.sum.Parts()/partsPerWork
 }
 
-// So many digits of a sum are added or printed, and so many bytes of a value copied, in the time that reading a row takes.
-const digitsPerWork, bytesPerWork = 32, 512
+// So many parts of a sum are sized, and so many bytes of a value copied, in the time that reading a row takes.
+const partsPerWork, bytesPerWork = 64, 512
+
+// convertWork is the work of reading or printing a number. That grows faster than its digits do.
+func convertWork(digits int) int {
+	const digitsPerWork, doublesAt = 32, 16384
+	return digits / digitsPerWork * (1 + digits/doublesAt)
+}
+
+// PrintWork returns the work of AppendValues, beyond that of reading a row.
+func (g *Group) PrintWork() int {
+	if g.sum == nil {
+		return 0
+	}
+	digits := g.sum.Digits()
+	return convertWork(digits) + g.sum.Parts()*digits/(4*bytesPerWork)
+}
+
+// ResultWork is the same for Result. An average is printed, read, divided and printed again.
+func (g *Group) ResultWork(q *query.Query) int {
+	if q.Aggregate.Function == query.Avg {
+		return 4 + 3*g.PrintWork()
+	}
+	return g.PrintWork()
+}
 
 func (g *Group) addExtreme(q *query.Query, value row.Cell, sign, most int) {
 	rank := func(e extreme, value row.Cell) int { return q.Aggregate.Rank(q.Table, e.value, value) }

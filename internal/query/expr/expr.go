@@ -83,10 +83,10 @@ func Parse(tree any, t *row.Table, find func(name any) (int, error)) (e *Expr, e
 
 // Column returns the expression as a computed column. Without rules, each time that needs them is NULL.
 func (e *Expr) Column(name string, rules *zone.Rules) *row.Computed {
-	const stepsPerPart, mostCheapParts = 8, 8
+	const mostCheapParts = 8
 	c := &row.Computed{
 		Column: row.Column{Name: name, Type: e.root.of, Nullable: true}, From: e.From, Formula: formula{e.root, rules},
-		Text: e.root.text, Key: fmt.Sprintf("%q %s", name, e.root.text), Steps: stepsPerPart * e.Parts, Costly: e.Parts > mostCheapParts,
+		Text: e.root.text, Key: fmt.Sprintf("%q %s", name, e.root.text), Steps: e.root.steps(), Costly: e.Parts > mostCheapParts,
 	}
 	if rules != nil {
 		c.Text, c.Key = c.Text+" in "+rules.Name, c.Key+rules.Hash
@@ -100,6 +100,18 @@ func (e *Expr) HasTwin(rules *zone.Rules) bool {
 	return rules != nil && rules != zone.UTC && !e.root.has(func(p *part) bool {
 		return p.op == bucket && p.args[0].has((*part).takesZone)
 	})
+}
+
+// steps is as in a row.Computed, for numbers of ordinary length. Only a quotient or a rounding always takes big numbers.
+func (p *part) steps() int {
+	steps := 12
+	if p.op == divide || p.op == round {
+		steps = 512
+	}
+	for _, arg := range p.args {
+		steps += arg.steps()
+	}
+	return steps
 }
 
 func (p *part) takesZone() bool { return p.op == bucket && p.args[0].of.Name == "timestamptz" }

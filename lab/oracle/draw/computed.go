@@ -167,7 +167,7 @@ type expressionWriter struct {
 func (e *expressionWriter) any() any {
 	switch n := e.IntN(100); {
 	case e.theme == zoned && n < 20:
-		return []any{"coalesce", e.bucket(), Pick(e, e.bucket(), "2000-01-01")}
+		return []any{"coalesce", e.bucket(), e.bucket(), "2000-01-01"}[:Pick(e, 3, 4)]
 	case e.theme != zoned && n < 35:
 		return e.arithmetic(2)
 	case e.theme == zoned || n < 60:
