@@ -144,7 +144,7 @@ func (c *Cond) testNested(t *row.Type, cell row.Cell, values row.Row, steps *Ste
 // testElements follows Postgres's @> and &&, for which NULL equals nothing and yet is not unknown.
 func testElements(op Op, t *row.Type, elements, values row.Row, steps *Steps) bool {
 	all := op == Contains || op == NotContains
-	if !all && len(values) > shortList {
+	if !all && shortList.ExceededBy(len(values)) {
 		for element := range elements.All() {
 			if element != nil && listed(t, values, element, steps) {
 				return op == Overlaps

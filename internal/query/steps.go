@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // Steps meters tests, computed cells and comparisons. One of those can take a second, such as a long pattern that nearly matches
@@ -82,7 +83,10 @@ type sortedList struct {
 }
 
 // A list of more bytes is worth sorting, once it has been searched from end to end so many times.
-const shortList, searchesBeforeSort = 64, 16
+var (
+	shortList          = threshold.New("bytes in a list to search", 256, 0, 4)
+	searchesBeforeSort = threshold.New("searches of a list before it is sorted", 16, 0, 1)
+)
 
 // Forget lets go of all the lists.
 func (ls *Lists) Forget() { *ls = slices.Delete(*ls, 0, len(*ls)) }
@@ -97,7 +101,7 @@ func (ls *Lists) sorted(t *row.Type, list row.Row, steps *Steps) []row.Cell {
 		i, *ls = len(*ls), append(*ls, sortedList{of: list, as: t})
 	}
 	l := &(*ls)[i]
-	if l.searches++; l.values == nil && l.searches > searchesBeforeSort {
+	if l.searches++; l.values == nil && searchesBeforeSort.ExceededBy(l.searches) {
 		l.values = slices.DeleteFunc(slices.Collect(list.All()), func(c row.Cell) bool { return c == nil })
 		slices.SortFunc(l.values, steps.anyOrder(t))
 	}
@@ -120,7 +124,7 @@ func (s *Steps) anyOrder(t *row.Type) func(a, b row.Cell) int {
 
 // listed is contains for the values of a test, and a cell that is not NULL.
 func listed(t *row.Type, list row.Row, cell row.Cell, steps *Steps) bool {
-	if len(list) > shortList && steps.Lists != nil {
+	if steps.Lists != nil && shortList.ExceededBy(len(list)) {
 		if values := steps.Lists.sorted(t, list, steps); values != nil {
 			_, found := slices.BinarySearchFunc(values, cell, steps.anyOrder(t))
 			return found

@@ -216,8 +216,12 @@ func TestWhatAQueryCostsBesidesRowsIsCharged(t *testing.T) {
 		return n.work() - before, d.report().Memory
 	}
 	plain, _ := cost(scanAll)
-	if long, _ := cost(`{"from": "notice", "where": {"or": [["value", "in", ` + numbers(2000) + `], ["value", "<", 0]]}}`); long < 10*plain {
-		t.Errorf("testing each row against 2,000 values is charged as %v, and against two as %v", long, plain)
+	var tests []string
+	for i := range 200 {
+		tests = append(tests, fmt.Sprintf(`["value", "in", %s, %d]]`, strings.TrimSuffix(numbers(10), "]"), -100-i))
+	}
+	if long, _ := cost(`{"from": "notice", "where": {"or": [` + strings.Join(tests, ",") + `, ["value", "<", 0]]}}`); long < 10*plain {
+		t.Errorf("testing each row against 200 lists is charged as %v, and against two values as %v", long, plain)
 	}
 	const first = `{"from": "notice", "limit": 100%s}`
 	_, bare := cost(fmt.Sprintf(first, ""))

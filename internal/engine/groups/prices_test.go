@@ -60,8 +60,8 @@ func costlyQueries() []costlyQuery {
 		{"a sort by a product", numeric, 50_000, digits(12), by(`["*", ["col", "long"], ["col", "id"]]`, first), 0},
 		{"a sort by 15 quotients", numeric, 1000, digits(90), by(quotient, first), 0},
 		{"a sort by long JSON text", json, 20, title, by(`["text", ["col", "long"], "title"]`, first), 50 * time.Millisecond},
-		{"a sort by a late JSON field", json, 20, fields, by(`["number", ["col", "long"], "n"]`, first), 50 * time.Millisecond},
-		{"a sum of a late JSON field", json, 20, fields, by(`["number", ["col", "long"], "n"]`, `"aggregate": ["sum", "c"]`), 5 * time.Millisecond},
+		{"a sort by a late JSON field", json, 20, fields, by(`["number", ["col", "long"], "n"]`, first), 25 * time.Millisecond},
+		{"a sum of a late JSON field", json, 20, fields, by(`["number", ["col", "long"], "n"]`, `"aggregate": ["sum", "c"]`), 25 * time.Millisecond},
 		{"a test of a late JSON field", json, 20, fields, `"where": [["long", "n"], "=", -1]`, 0},
 	}
 }

@@ -13,6 +13,7 @@ import {
 } from "@levada/client/internal";
 import { Source, type Parameters } from "./statement.ts";
 import { toText } from "./values.ts";
+import { zoneName } from "./zones.ts";
 
 /** The types of a query's computed columns, by name. */
 export function computedTypes(schema: Schema, { from, computed = {} }: QueryAst): Record<string, ColumnType> {
@@ -67,7 +68,7 @@ function write(part: Part, rows: Source, zone: string | null, parameters: Parame
       return `(${number(part.args[0]!)} / nullif(${number(part.args[1]!)}, 0))`;
     case "bucket": {
       const time = sql(part.arg);
-      const named = part.arg.type.name === "timestamptz" && `${parameters.add(zone)}::text`;
+      const named = part.arg.type.name === "timestamptz" && zoneName(zone, parameters);
       if (named) rows.zones.push(named);
       const local = named ? `timezone(${named}, ${time})` : `${time}::timestamp`;
       const inRange = `${time} >= '0001-01-01 00:00Z' AND ${time} < '10000-01-01 00:00Z' OR NOT isfinite(${time})`;
