@@ -264,6 +264,7 @@ func (t *Table) Complete() {
 			t.Columns[i].ID = uint32(i + 1)
 		}
 	}
+	t.recoverMarks()
 	t.completeFamilies()
 	given := append([]*Index{{}}, t.Indexes...)
 	t.Indexes, t.casts, t.computed = nil, new(sync.Map), new(computedColumns)

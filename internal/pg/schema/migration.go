@@ -394,6 +394,7 @@ func (m *migration) explain(whole *row.Table, former []int) {
 			lacks[c.Name] = row.Absence{Reason: "it is being backfilled, because it is new, has a new type, or has a value that is too long", Passing: true}
 		}
 	}
+	whole.NoteMarksIn(lacks)
 	m.e.Lacks = lacks
 }
 
