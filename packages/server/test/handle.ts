@@ -3,14 +3,14 @@ import { randomUUID } from "node:crypto";
 import pg from "pg";
 import { onTestFinished } from "vitest";
 import { startWorld } from "../../client/test/world.ts";
-import { createMutatorHandler } from "../src/index.ts";
+import { createMutatorHandler, type Isolation } from "../src/index.ts";
 
 export async function startHandler(sql: string, tables: string[], config?: object) {
   const world = await startWorld(sql, tables, config);
   const pool = new pg.Pool({ connectionString: world.rig.upstream }).on("error", () => {});
   onTestFinished(() => pool.end());
   /** Runs a mutator as a new client's first write. Returns its outcome or the status, and what its last run returned. */
-  async function mutate(mutator: (tx: any) => unknown) {
+  async function mutate(mutator: (tx: any) => unknown, isolation: Isolation = "read committed") {
     let value: unknown;
     const mutators = { it: async (tx: unknown) => (value = await mutator(tx)) };
     const handler = createMutatorHandler({
@@ -18,7 +18,7 @@ export async function startHandler(sql: string, tables: string[], config?: objec
       mutators,
       pool,
       secret: "s",
-      isolation: "read committed",
+      isolation,
       onError() {},
     });
     const client = randomUUID();

@@ -31,6 +31,22 @@ test("a mutator that uses a table in which a name has passed on waits for the op
   expect(await rig.saved("SELECT job::text FROM job")).toEqual(["(1,1,3)"]);
 });
 
+test.for(["read committed", "repeatable read", "serializable"] as const)(
+  "at %s, a mutator waits if a label passes on while it runs",
+  async (isolation) => {
+    const ddl = "CREATE TYPE state AS ENUM ('open', 'closed'); CREATE TABLE job (id int PRIMARY KEY, state state)";
+    const { rig, mutate } = await startHandler(ddl, ["job"]);
+    let migrated: Promise<unknown> | undefined;
+    const { outcome } = await mutate(async (tx) => {
+      await (migrated ??= rig.sql(
+        "ALTER TYPE state RENAME VALUE 'closed' TO 'done'; ALTER TYPE state ADD VALUE 'closed'",
+      ));
+      await tx.insert("job", { id: 1, state: "closed" });
+    }, isolation);
+    expect([outcome, await rig.saved("SELECT id FROM job")]).toEqual([503, []]);
+  },
+);
+
 test("a mutator is not rejected for what it finds under a name that has passed on", async () => {
   const ddl = "CREATE TABLE job (id int PRIMARY KEY, state text); INSERT INTO job VALUES (1, 'open')";
   async function close(tx: any) {

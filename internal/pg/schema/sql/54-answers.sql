@@ -32,21 +32,34 @@ begin
       select from jsonb_each(names->'labels') where value->'oid' <> '0' and value->'parts' <> levada.labels_roll((value->>'oid')::oid)->'parts');
 end $$;
 
+-- The enums in which a label has been renamed since this transaction's snapshot. Postgres reads a label by its latest catalog, and
+-- no lock holds off a rename.
+create or replace function levada.relabelled_unseen() returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
+begin
+  return (
+    select jsonb_agg(enumtypid::bigint) from pg_enum, cast(pg_snapshot_xmax(pg_current_snapshot())::text as bigint) next
+    where case when not xmax = 0 then
+      pg_xact_status((next + ((xmax::text::bigint - next) << 32 >> 32))::text::xid8) = 'committed' end);
+end $$;
+
 -- Nodes and backends take its error for a passing one. The locks are slow to read, so that is done only while a question is open,
--- or if the notes may lag for want of event triggers.
+-- or if the notes may lag, for want of event triggers or of a new snapshot.
 create or replace function levada.expect_answers() returns void
 language plpgsql set search_path = pg_catalog, pg_temp set enable_seqscan = on set jit = off as $$
 declare
   -- levada.triggered would take three times as long as all the rest.
   polled constant boolean := not exists (select from pg_event_trigger where evtname = 'levada_ddl' and evtenabled = 'A');
+  unseen constant jsonb := case when not levada.reads_afresh() then levada.relabelled_unseen() end;
 begin
-  if not polled and not exists (select from levada.unanswered) then
+  if not polled and unseen is null and not exists (select from levada.unanswered) then
     return;
   elsif exists (
     select from levada.synced where name = any (array(
       select name from levada.watched
       where name <> 'levada.ledger' and relation = any (array(select relation from pg_locks where pid = pg_backend_pid()))))
-      and (levada.has_questions(note) or polled and levada.may_have_passed(note->'names')))
+      and (levada.has_questions(note) or polled and levada.may_have_passed(note->'names')
+        or exists (select from jsonb_path_query(note, '$.names.labels.*.oid') enum where unseen @> enum)))
   then
     raise lock_not_available using message =
       'a migration has given a name in a table that this mutator uses to something else; see levada status';
