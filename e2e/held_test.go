@@ -418,7 +418,7 @@ func TestAnEarlierReleasesClientIsToldToUpgradeAfterARestore(t *testing.T) {
 	w.resume()
 	w.startLevada()
 	s = w.dial()
-	s.send(hello(1, fmt.Sprintf(`, "client": %q, "position": %s`, welcome.Client, position)))
+	s.send(hello(1, fmt.Sprintf(`, "holds": false, "client": %q, "position": %s`, welcome.Client, position)))
 	s.send(`{"type": "write", "id": 1, "settled": 0, "ops": [{"delete": "book", "row": {"id": 50}}]}`)
 	if answer, _ := s.next().(*protocol.Error); answer == nil || answer.Code != protocol.OldProtocol {
 		t.Errorf("it was told %v", answer)

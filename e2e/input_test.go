@@ -52,7 +52,7 @@ func (s rawSocket) next() any {
 }
 
 func hello(person int, more string) string {
-	return fmt.Sprintf(`{"type": "hello", "protocol": 1, "token": %q%s}`, sign(person, time.Hour, nil), more)
+	return fmt.Sprintf(`{"type": "hello", "protocol": 1, "token": %q, "holds": true%s}`, sign(person, time.Hour, nil), more)
 }
 
 func (w *world) greeted(person int) (s rawSocket, client string) {

@@ -9,7 +9,6 @@ import (
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/devcluster"
 	"github.com/levada-sync/levada/internal/dev/localpg"
-	"github.com/levada-sync/levada/protocol"
 )
 
 // stopAsTheLastRelease has the node's next start upgrade the installation.
@@ -42,24 +41,5 @@ func TestAnUpgradeTogetherWithPgUpgradeHoldsNoWrite(t *testing.T) {
 		t.Error("a write from the downtime is held")
 	} else {
 		w.must(err)
-	}
-}
-
-// A client of cfea3f0c cannot hold a write, and gives no basis before its first patch. To tell it to upgrade would do.
-func TestAnOlderAppOnANewDeviceIsNotStoppedByAPastRestore(t *testing.T) {
-	w := start(t, openTables("CREATE TABLE line (id int PRIMARY KEY)", "line"), devcluster.Options{})
-	w.resume("--rows-only")
-	w.settled()
-	s := w.dial()
-	s.send(hello(1, ""))
-	if _, welcomed := s.next().(*protocol.Welcome); !welcomed {
-		return
-	}
-	s.send(`{"type": "write", "id": 1, "settled": 0, "origin": "zz_run.1",
-		"ops": [{"insert": "line", "row": {"id": 1}}]}`)
-	waits := func() bool { return w.stat("older_clients_waiting") > 0 }
-	w.until("it is saved or waits", func() bool { return waits() || w.value("SELECT min(id) FROM line") == "1" })
-	if waits() {
-		t.Error("a new device's first write waits for an upgrade of its app")
 	}
 }

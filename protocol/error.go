@@ -88,8 +88,6 @@ type Error struct {
 	Try string `json:"try,omitempty"`
 	// LostFrom comes with LedgerBehind, and is the id of the client's first write that Postgres lacks.
 	LostFrom uint64 `json:"lost_from,omitempty"`
-	// ResendFrom may come with ClientExpired, for a client that cannot hold. It sends its writes from this id on again, and they wait.
-	ResendFrom uint64 `json:"resend_from,omitempty"`
 	// NoSession may come with Unauthorized. The token fails the session rule, so the client empties its replica.
 	NoSession bool `json:"no_session,omitempty"`
 }

@@ -68,7 +68,7 @@ type Hello struct {
 	Tables   []string `json:"tables,omitempty"`  // and these
 	Edits    bool     `json:"edits,omitempty"`   // it can read a patch's edits
 	Once     bool     `json:"once,omitempty"`    // it reads its answers and leaves, so it needs no record
-	Holds    bool     `json:"holds,omitempty"`   // it keeps a write that is settled as WriteHeld
+	Holds    bool     `json:"holds,omitempty"`   // it keeps a write that is settled as WriteHeld; if not, it may only read
 	Parts    bool     `json:"parts,omitempty"`   // it takes long frames in parts, and rows ahead of their patch
 	Spare    bool     `json:"spare,omitempty"`   // it answers an Invite
 	Ahead    Content  `json:"ahead,omitempty"`   // the bundles that came ahead on earlier sockets, and whose patch did not
@@ -144,8 +144,6 @@ type Write struct {
 	// Key is "NAME.BODY", two hashes of 32 hexadecimal digits. Of a user's writes with one NAME, only the first is run.
 	// Later ones get its outcome if they have the same BODY, and are otherwise rejected as KeyReused.
 	Key string `json:"key,omitempty"`
-	// MayRepeat is set by the node. The client has had another id, and is too old to say whether it sent the write under that.
-	MayRepeat bool `json:"-"`
 	// Hold is why the client wants the write settled as WriteHeld, without being run.
 	Hold string `json:"hold,omitempty"`
 	// Block is the first of the write's temporary ids, if Postgres is to remember their real ones. Tables are those in

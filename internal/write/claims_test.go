@@ -80,7 +80,7 @@ func TestNoCodeInPostgresSeesAnotherUsersClaims(t *testing.T) {
 				}
 				var sent sync.WaitGroup
 				for i, d := range devices {
-					q := d.queue(true, []*protocol.Write{kind(i + 1), kind(i + 1)})
+					q := d.queue([]*protocol.Write{kind(i + 1), kind(i + 1)})
 					sent.Go(func() { q.run(t.Context()) })
 				}
 				f.until("all have joined", func() bool {

@@ -192,8 +192,8 @@ func (d *device) copy(name string) *device {
 	return &device{fixture: d.fixture, w: d.w, name: name, kind: d.kind}
 }
 
-func (d *device) queue(holds bool, writes []*protocol.Write) *Queue {
-	q := d.w.Open(Socket{Client: d.name, User: "1", Issued: time.Now(), Holds: holds, Schema: func() *row.Schema { return d.schema },
+func (d *device) queue(writes []*protocol.Write) *Queue {
+	q := d.w.Open(Socket{Client: d.name, User: "1", Issued: time.Now(), Schema: func() *row.Schema { return d.schema },
 		Fail: func(e *protocol.Error) { d.Error(e) }})
 	d.Cleanup(q.Close)
 	claims := personOne
@@ -212,7 +212,7 @@ func (d *device) queue(holds bool, writes []*protocol.Write) *Queue {
 // send has some writes settled, and compares their codes.
 func (d *device) send(want string, writes ...*protocol.Write) {
 	d.Helper()
-	d.queue(true, writes).run(d.Context())
+	d.queue(writes).run(d.Context())
 	d.wantOutcomes(want)
 }
 

@@ -1,10 +1,8 @@
 package write
 
 import (
-	"context"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/levada-sync/levada/internal/write/ledger"
 	"github.com/levada-sync/levada/protocol"
@@ -68,7 +66,7 @@ func TestAHeldWriteIsRetriedAtMostOnce(t *testing.T) {
 		d.send("saved saved", retry(d.write(1, sound)), d.write(4, sound))
 		backup.send("restored restored restored", retry(d.write(1, sound)), d.write(1, lostLine), retry(d.write(3, sound)))
 
-		d.queue(true, []*protocol.Write{retry(d.failing(2, sound))}).run(d.Context())
+		d.queue([]*protocol.Write{retry(d.failing(2, sound))}).run(d.Context())
 		backup.send("restored", retry(d.write(2, sound))) // a rejection has used up the retry
 		d.send("saved", retry(d.write(5, sound)))         // a restore has taken back its first try
 		backup.send("restored", retry(d.write(5, sound)))
@@ -86,7 +84,7 @@ func TestAHeldWriteThatALaterOneHasPassedIsRetriedAtMostOnce(t *testing.T) {
 		backup.send("restored restored", d.write(1, sound), retry(d.write(3, sound)))
 		d.send("saved held", retry(d.write(2, sound)), retry(d.write(4, lostLine)))
 		d.send("saved saved saved", retry(d.write(4, sound)), retry(d.write(1, sound)), retry(d.write(6, sound)))
-		d.queue(true, []*protocol.Write{retry(d.failing(5, sound))}).run(d.Context())
+		d.queue([]*protocol.Write{retry(d.failing(5, sound))}).run(d.Context())
 		for number := range 6 {
 			backup.send("restored", retry(d.write(number+1, sound)))
 		}
@@ -119,9 +117,9 @@ func TestAWriteOfAnotherGenerationIsHeldWhateverItsOrigin(t *testing.T) {
 func TestAnOlderClientsStandInNeedsNoBasis(t *testing.T) {
 	f := newInstalled(t)
 	f.exec("UPDATE levada.seal SET first = false")
-	stored, repeated := ops(0, `{"delete": "(a write that lacks an id)", "row": {}}`), ops(0, "{}")
-	stored.Origin, repeated.MayRepeat = "zz_run.1", true
-	(&device{fixture: f, w: f.following(Config{}), name: "a"}).send("bad_write bad_write", stored, repeated)
+	stored := ops(0, `{"delete": "(a write that lacks an id)", "row": {}}`)
+	stored.Origin = "zz_run.1"
+	(&device{fixture: f, w: f.following(Config{}), name: "a"}).send("bad_write", stored)
 }
 
 func TestAClientCanHaveItsWriteHeld(t *testing.T) {
@@ -153,29 +151,6 @@ func TestOnlyAWriteThatIsDeclaredSafeRunsAfterALoss(t *testing.T) {
 	d.wantEvents("1 2 5 7")
 }
 
-func TestAWriteWaitsIfItsClientCannotHoldIt(t *testing.T) {
-	forEachKind(t, Config{heldReview: time.Millisecond}, func(t *testing.T, d *device) {
-		writes := []*protocol.Write{d.write(1, sound), d.write(2, lostLine), d.write(3, sound)}
-		ctx, cancel := context.WithCancel(t.Context())
-		q, ended := d.queue(false, writes), make(chan struct{})
-		go func() { q.run(ctx); close(ended) }()
-		d.until("the socket is counted", func() bool { return d.w.Stats()["older_clients_waiting"] == 1 })
-		asked := d.w.pool.roundTrips.Load()
-		d.until("it has been tried again", func() bool { return d.w.pool.roundTrips.Load() > asked+4 })
-		d.want("SELECT concat_ws(' ', last, (SELECT last FROM levada.origin), (SELECT count(*) FROM levada.held)) FROM levada.ledger", "1 1 0")
-		q.Close()
-		cancel()
-		if <-ended; d.w.Stats()["older_clients_waiting"] != 0 {
-			t.Error("a closed socket is still counted")
-		}
-		d.last = 0
-		d.send("saved held saved", writes...) // the app has been upgraded
-		d.last = 0
-		d.queue(false, writes).run(t.Context()) // what is settled is only a repeat
-		d.wantEvents("1 3")
-	})
-}
-
 func TestPostgresKeepsOnlyAUsersLatestHeldOrigins(t *testing.T) {
 	f := newInstalled(t)
 	d := &device{fixture: f, w: f.following(Config{}), name: "a", kind: kindsOfWrite["event"]}
@@ -187,27 +162,13 @@ func TestPostgresKeepsOnlyAUsersLatestHeldOrigins(t *testing.T) {
 	f.want("SELECT count(*) FROM levada.held", fmt.Sprint(2*(ledger.MostHeld-2)))
 }
 
-func TestAnExpiredClientThatCannotHoldIsAskedForItsWritesOfAnotherGeneration(t *testing.T) {
+func TestAnIDExpiresOnlyByThePresentSecret(t *testing.T) {
 	f := newInstalled(t)
-	d := &device{fixture: f, w: f.following(Config{}), name: "a", kind: kindsOfWrite["event"]}
-	d.send("saved saved", d.write(1, sound), d.write(2, sound))
-	expired := protocol.Error{Code: protocol.ClientExpired}
-	for _, c := range []struct {
-		hello protocol.Hello
-		from  uint64
-	}{
-		{protocol.Hello{Client: "a", Line: "f.1.a", Settled: 1}, 3},
-		{protocol.Hello{Client: "a", Line: "kf12oi.kf12oi", Settled: 5}, 6},
-		{protocol.Hello{Client: "\x00", Line: "f.1.a"}, 1},
-		{protocol.Hello{Client: "a", Line: "g.1.a"}, 0},
-		{protocol.Hello{Client: "a", Line: "f.1.a", Holds: true}, 0},
-	} {
-		got := d.w.Expiry(t.Context(), expired, "1", &c.hello, func([]byte) bool { return false })
-		if got.Code != expired.Code || got.ResendFrom != c.from {
-			t.Errorf("%+v is told %+v", c.hello, got)
-		}
+	d, expired := &device{fixture: f, w: f.following(Config{})}, protocol.Error{Code: protocol.ClientExpired}
+	if got := d.w.Expiry(t.Context(), expired, "1", func([]byte) bool { return false }); got.Code != expired.Code {
+		t.Errorf("a foreign id is told %v", got)
 	}
-	if got := d.w.Expiry(t.Context(), expired, "1", new(protocol.Hello), func([]byte) bool { return true }); got.Code != protocol.Unavailable {
+	if got := d.w.Expiry(t.Context(), expired, "1", func([]byte) bool { return true }); got.Code != protocol.Unavailable {
 		t.Errorf("a node whose secret is out of date says %v", got)
 	}
 }

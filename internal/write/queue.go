@@ -98,7 +98,6 @@ type Socket struct {
 	Client string
 	User   string                // to whom that id was issued
 	Issued time.Time             // when that id was
-	Holds  bool                  // as in protocol.Hello
 	Schema func() *row.Schema    // the node's latest; nil while it has none
 	Fail   func(*protocol.Error) // closes the socket; called at most once, outside any lock
 }
@@ -316,7 +315,7 @@ func (q *Queue) settle(ctx context.Context, p pending) *protocol.Error {
 	if p.answer != nil { // a claim that has failed must fail again, or the backend would seem to have forgotten it
 		t.Settled = p.answer.to.Settled
 	}
-	refusal := q.writer.settleOrWait(ctx, t, p)
+	refusal := q.writer.settle(ctx, t, p)
 	if refusal == ledger.ErrUnacknowledged && q.awaitAck(ctx, &t) {
 		p.answer = nil
 		return q.settle(ctx, p)
@@ -338,7 +337,7 @@ func (q *Queue) settle(ctx context.Context, p pending) *protocol.Error {
 func (q *Queue) ticketOf(p pending) ticket {
 	t := q.writer.ticket(q.socket, p.write.ID, max(p.write.Settled, min(q.settled, p.write.ID-1)))
 	t.Origin, t.Launch, t.LaunchBefore = ledger.OriginOf(p.write), ledger.LaunchOf(p.write), p.launchBefore
-	t.Premise, t.Holds = p.premise, q.socket.Holds
+	t.Premise = p.premise
 	return t
 }
 

@@ -30,7 +30,7 @@ func (d *device) wantToWait(write *protocol.Write, meanwhile func()) {
 	d.Helper()
 	last := d.last
 	ctx, cancel := context.WithCancel(d.Context())
-	q, ended := d.queue(true, []*protocol.Write{write}), make(chan struct{})
+	q, ended := d.queue([]*protocol.Write{write}), make(chan struct{})
 	go func() { q.run(ctx); close(ended) }()
 	meanwhile()
 	d.until("it waits or is settled", func() bool { return d.w.retried.Load()+d.w.saved.Load()+d.w.rejected.Load() > int64(last) })

@@ -63,7 +63,7 @@ type Config struct {
 
 	Log *slog.Logger
 
-	giveUpAfter, giveUpAloneAfter, heldReview, sharedFor, ackPatience time.Duration // in place of their defaults
+	giveUpAfter, giveUpAloneAfter, sharedFor, ackPatience time.Duration // in place of their defaults
 }
 
 // Writer runs the writes of all of a node's sockets.
@@ -93,8 +93,6 @@ type Writer struct {
 	backlog   backlog
 	logQuotas logQuotas
 	paced     atomic.Int64 // writes that waited for ledgerRates
-
-	waitingOlder atomic.Int64 // sockets whose next write would be held, and whose clients cannot hold
 
 	saved, rejected, held, givenUp, repeated, retried, queued, queuedBytes atomic.Int64
 }
@@ -163,7 +161,7 @@ func (w *Writer) Stats() map[string]int64 {
 		"write_wait_ms": trouble.LongestWait.Milliseconds(), "postgres_lost_ms": trouble.PostgresLost.Milliseconds(),
 		"writes_given_up": w.givenUp.Load(), "write_connections_replaced": w.pool.replaced.Load(),
 		"writes_saved": w.saved.Load(), "writes_rejected": w.rejected.Load(), "writes_repeated": w.repeated.Load(),
-		"writes_paced": w.paced.Load(), "writes_held": w.held.Load(), "older_clients_waiting": w.waitingOlder.Load(),
+		"writes_paced": w.paced.Load(), "writes_held": w.held.Load(),
 		"write_retries": w.retried.Load(), "writes_queued": w.queued.Load(), "write_round_trips": w.pool.roundTrips.Load(),
 	}
 }
@@ -222,9 +220,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		if o.ledger == ledger.VerdictHeld && p.queue != nil {
 			p.queue.stayAlone(aloneTime) // its next writes are likely to be held too, and would fail all that shared their claim
 		}
-		if o.ledger == ledger.VerdictHeld && !t.Holds {
-			return errCannotHold
-		} else if o.retry == nil {
+		if o.retry == nil {
 			return t.Refusal(o.ledger)
 		}
 		if ctx.Err() != nil {
@@ -243,7 +239,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 func (w *Writer) noteFailure(t ticket, p pending, why *protocol.Error, o outcome) {
 	if o.ledger == verdictOK {
 		w.Failures.Add(p.name(), p.write, p.schema(), why.Code)
-	} else if o.ledger == ledger.VerdictHeld && t.Holds {
+	} else if o.ledger == ledger.VerdictHeld {
 		w.Failures.Add(p.name(), p.write, p.schema(), protocol.WriteHeld)
 	}
 }

@@ -67,7 +67,7 @@ func attack(ctx context.Context, u *user) {
 }
 
 func (a *attacker) hello(queries []protocol.Query) *protocol.Hello {
-	return &protocol.Hello{Protocol: protocol.Version, Token: a.user.token(), Queries: queries}
+	return &protocol.Hello{Protocol: protocol.Version, Token: a.user.token(), Queries: queries, Holds: true}
 }
 
 // dial returns a socket that lasts as long as ctx, or nil.

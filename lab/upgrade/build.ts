@@ -30,9 +30,7 @@ export class Build {
   readonly root: string;
   /** The earliest builds have no SQLite storage, declared queries or lists of columns. Only the Go app runs on those. */
   readonly early: boolean;
-  /** Its clients say what each write was made on. Those of earlier builds are told to upgrade. */
-  readonly sendsBases: boolean;
-  /** Its clients keep a write that is held. On those of earlier builds it waits for an upgrade. */
+  /** Its clients keep a write that is held. Those of earlier builds are told to upgrade. */
   readonly holds: boolean;
   /** Its TypeScript client has attachments. */
   readonly attaches: boolean;
@@ -45,7 +43,6 @@ export class Build {
     this.name = name;
     this.root = root;
     this.early = !existsSync(this.clientFile("sqlite.js"));
-    this.sendsBases = existsSync(`${root}/protocol/basis.go`);
     this.holds = existsSync(`${root}/internal/write/held.go`);
     this.attaches = existsSync(`${root}/packages/client/src/attachments.ts`);
     this.hasSetup = existsSync(`${root}/cmd/levada/setup.go`);

@@ -165,7 +165,7 @@ async function renew(device: Device): Promise<Device> {
 async function comeBackLate(closed: Closed): Promise<Device> {
   if (before.version < FIRST_ROLLING) return reopen(NEW, closed);
   const device = await reopen(OLD, closed);
-  if (OLD.sendsBases) return device;
+  if (OLD.holds) return device;
   await toldToUpgrade(device);
   await write(device);
   return reopen(NEW, await close(device));
@@ -176,7 +176,7 @@ async function comeBackAfterRestore([closed, queue]: readonly [Closed, Made[]]):
   if (before.version >= FIRST_ROLLING) {
     const old = await reopen(OLD, closed);
     if (OLD.holds) await catchUp(old);
-    else await (OLD.sendsBases ? until("the old app's write to wait", waitingClient) : toldToUpgrade(old));
+    else await toldToUpgrade(old);
     await old.app.close();
   }
   const device = await open(NEW, closed);
@@ -185,11 +185,6 @@ async function comeBackAfterRestore([closed, queue]: readonly [Closed, Made[]]):
   await catchUp(device);
   await checkViews(device.name, device.user, await device.app.look());
   await device.app.close();
-}
-
-async function waitingClient(): Promise<void> {
-  const report = await NEW.run("status", { admin: at("admin") });
-  if (!/a write: [1-9]/.test(report)) throw new Error(report);
 }
 
 async function startOldCluster(): Promise<void> {
@@ -271,7 +266,7 @@ for (const device of await newDevices()) {
   if (device.kind === "go") await close(device);
   else stragglers.push([await closeWithQueue(device), writes.splice(first)]);
 }
-const served = OLD.sendsBases ? awake : [];
+const served = OLD.holds ? awake : [];
 
 await checkRecorded();
 await dump();
@@ -285,7 +280,7 @@ NEW.startBackend();
 await each(served, catchUp);
 await setup();
 say("levada setup has run");
-await (OLD.sendsBases ? each(awake, catchUp) : each(awake, toldToUpgrade));
+await (OLD.holds ? each(awake, catchUp) : each(awake, toldToUpgrade));
 await until("levada status", () => NEW.run("status", { admin: at("admin") }));
 await each(load, (end) => end());
 

@@ -83,7 +83,7 @@ func (s *Server) point(stats, before map[string]int64, now time.Time, span time.
 		"busy":     min(1, rate("engine_busy_us")/1e6/max(1, float64(stats["engine_workers"]))),
 		"rejected": rate("writes_rejected"), "saved": rate("writes_saved"),
 	}
-	for _, name := range []string{"clients", "queries", "views", "copy_bytes", "writes_held", "older_clients_waiting"} {
+	for _, name := range []string{"clients", "queries", "views", "copy_bytes", "writes_held"} {
 		p[name] = float64(stats[name])
 	}
 	for _, name := range []string{"patches", "hydrations", "refusals", "resets", "resumes"} {

@@ -120,7 +120,6 @@ var metrics = []metric{
 	one("sockets_queued", "sockets_queued", "Sockets with frames that wait to be sent."),
 
 	by("writes_total", "outcome", "writes_", "saved rejected held repeated", "Clients' writes, by their outcome."),
-	one("older_clients_waiting", "older_clients_waiting", "Clients too old to hold a write after a restore, which wait for an upgrade."),
 	one("write_retries_total", "write_retries", "Attempts at a write that failed for a passing reason."),
 	one("writes_paced_total", "writes_paced", "Writes that waited because their user had written very long rows, or had too many rejected."),
 	one("writes_given_up_total", "writes_given_up", "Of the rejected, those that kept failing or timing out."),

@@ -25,8 +25,8 @@ func TestStatusCountsHeldWritesAndOlderClientsOfAllNodes(t *testing.T) {
 	if strings.Contains(s.String(), "held") {
 		t.Error(s)
 	}
-	s.Nodes = []NodeStatus{{Latest: Point{"writes_held": 2}}, {Latest: Point{"writes_held": 3, "older_clients_waiting": 1}}}
-	for _, want := range []string{"started: 5;", "a write: 1;", "All is well"} {
+	s.Nodes = []NodeStatus{{Latest: Point{"writes_held": 2}}, {Latest: Point{"writes_held": 3}}}
+	for _, want := range []string{"started: 5;", "All is well"} {
 		if !strings.Contains(s.String(), want) {
 			t.Errorf("it lacks %q:\n%s", want, s)
 		}

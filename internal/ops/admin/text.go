@@ -68,15 +68,12 @@ func (s *Status) String() string {
 
 // writeHeld says what a restore has left for users to do. That is no problem of the cluster's.
 func (s *Status) writeHeld(b *strings.Builder) {
-	var held, waiting float64
+	var held float64
 	for _, n := range s.Nodes {
-		held, waiting = held+n.Latest["writes_held"], waiting+n.Latest["older_clients_waiting"]
+		held += n.Latest["writes_held"]
 	}
 	if held > 0 {
 		fmt.Fprintf(b, "held  writes since the nodes started: %.0f; their users must retry or discard them\n", held)
-	}
-	if waiting > 0 {
-		fmt.Fprintf(b, "held  clients too old to hold a write: %.0f; their writes wait until you release your app with the new client\n", waiting)
 	}
 }
 

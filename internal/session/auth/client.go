@@ -37,20 +37,6 @@ func IssueClient(secret []byte, user string, now time.Time) string {
 	return base64.RawURLEncoding.EncodeToString(append(id, signature(secret, id, user)...))
 }
 
-// IssueSuccessor is IssueClient for a client that has given up an id, and may bring writes that it has sent under that.
-func IssueSuccessor(secret []byte, user string, now time.Time) string {
-	id, _ := base64.RawURLEncoding.DecodeString(IssueClient(secret, user, now)) // cannot fail
-	return base64.RawURLEncoding.EncodeToString(append(id[:markEnd], signature(forSuccessors(secret), id[:markEnd], user)...))
-}
-
-// IsSuccessor reports whether IssueSuccessor made an id.
-func IsSuccessor(secret []byte, user, client string) bool {
-	id, _ := base64.RawURLEncoding.DecodeString(client) // a failure leaves it short
-	return len(id) == idBytes && hmac.Equal(id[markEnd:], signature(forSuccessors(secret), id[:markEnd], user))
-}
-
-func forSuccessors(secret []byte) []byte { return append([]byte("successor "), secret...) }
-
 // CheckClient returns when a client id was issued, if it was issued to that user.
 func CheckClient(secret []byte, user, client string) (issued time.Time, err error) {
 	// The decoder skips line breaks, so without this check one id would have many spellings, each with its own ledger.
@@ -61,7 +47,9 @@ func CheckClient(secret []byte, user, client string) (issued time.Time, err erro
 	if err != nil || len(id) != idBytes || !bytes.Equal(id[randomEnd:markEnd], mark(secret)) {
 		return time.Time{}, ErrForeignClient
 	}
-	if !hmac.Equal(id[markEnd:], signature(secret, id[:markEnd], user)) && !IsSuccessor(secret, user, client) {
+	// Devices have stored ids that earlier releases signed with the second key.
+	signedBy := func(key []byte) bool { return hmac.Equal(id[markEnd:], signature(key, id[:markEnd], user)) }
+	if !signedBy(secret) && !signedBy(append([]byte("successor "), secret...)) {
 		return time.Time{}, ErrWrongUser
 	}
 	return time.Unix(int64(binary.BigEndian.Uint32(id)), 0), nil

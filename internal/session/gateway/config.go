@@ -60,7 +60,7 @@ type Config struct {
 	LastWrites func(clients []string) map[string]uint64
 	// Expiry, if set, returns what to tell a client whose id Secret has not signed, in place of the plain answer. It is given
 	// the check of that id against a secret.
-	Expiry func(ctx context.Context, plain protocol.Error, user string, hello *protocol.Hello, signedBy func([]byte) bool) *protocol.Error
+	Expiry func(ctx context.Context, plain protocol.Error, user string, signedBy func([]byte) bool) *protocol.Error
 	// EarlierSecret, if set, returns install.Identity.EarlierSecret.
 	EarlierSecret func() []byte
 	// SampleParts, if set, looks at some rows of the Engine's copy, since only rows have the type of a part of a jsonb value.
@@ -90,7 +90,6 @@ type Writer struct {
 	Client string
 	User   string
 	Issued time.Time          // when the client id was
-	Holds  bool               // as in protocol.Hello
 	Schema func() *row.Schema // the node's latest; nil while it has none
 	// Fail closes the socket. Any goroutine may call it at any time, and it never blocks.
 	Fail func(*protocol.Error)

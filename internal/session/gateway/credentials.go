@@ -42,7 +42,6 @@ type credentials struct {
 	issued time.Time // when that id was
 	holds  bool      // as in protocol.Hello
 
-	successor bool // it cannot hold, and has had another id
 }
 
 // expired disregards extensions if the rules have come to tell the tokens apart since.
@@ -154,15 +153,14 @@ func (c *credentials) identify(ctx context.Context, hello *protocol.Hello) (err 
 	if secret == nil {
 		return errNotReady
 	}
-	if c.client, c.holds = hello.Client, hello.Holds; c.client == "" && !c.holds && hello.Line != "" {
-		c.client = auth.IssueSuccessor(secret, c.who.User, c.server.issueTime(ctx))
-	} else if c.client == "" {
+	if c.client, c.holds = hello.Client, hello.Holds; c.client == "" {
 		c.client = auth.IssueClient(secret, c.who.User, c.server.issueTime(ctx)) + c.suffix
+	} else if !c.holds {
+		return errCannotHold
 	}
-	c.successor = !c.holds && auth.IsSuccessor(secret, c.who.User, c.client)
 	switch c.issued, err = auth.CheckClient(secret, c.who.User, strings.TrimSuffix(c.client, c.suffix)); {
 	case errors.Is(err, auth.ErrForeignClient):
-		return c.answerForeign(ctx, hello)
+		return c.answerForeign(ctx)
 	case err != nil:
 		return protocol.Errorf(protocol.WrongUser, "%v", err)
 	}
@@ -177,25 +175,17 @@ func (s *Server) issueTime(ctx context.Context) time.Time {
 }
 
 // answerForeign answers an id that the node's secret has not signed.
-func (c *credentials) answerForeign(ctx context.Context, hello *protocol.Hello) *protocol.Error {
+func (c *credentials) answerForeign(ctx context.Context) *protocol.Error {
 	answer := protocol.Errorf(protocol.ClientExpired, "%v", auth.ErrForeignClient)
 	if c.server.cfg.Expiry != nil && !c.who.SignedOut {
-		answer = c.server.cfg.Expiry(ctx, *answer, c.who.User, hello, func(secret []byte) bool {
+		answer = c.server.cfg.Expiry(ctx, *answer, c.who.User, func(secret []byte) bool {
 			_, err := auth.CheckClient(secret, c.who.User, strings.TrimSuffix(c.client, c.suffix))
 			return err == nil
 		})
 	}
-	if answer.Code == protocol.ClientExpired && knowsNoBasis(hello) {
-		return errNoBasis
-	}
 	return answer
 }
 
-var errNoBasis = protocol.Errorf(protocol.OldProtocol,
-	"the database may have been restored, and this client cannot say what its writes were made on: upgrade the app")
-
-// knowsNoBasis reports whether a client may have queued writes that name no basis. Only its position then vouches for them, so
-// it must keep that position, which becomes their basis once it is upgraded.
-func knowsNoBasis(hello *protocol.Hello) bool {
-	return !hello.Holds && hello.Line == "" && hello.Client != "" && hello.Position.Epoch != ""
-}
+// errCannotHold is for a client that would lose a held write, as soon as it may have one: when it writes, or comes back with an id.
+// It stops with its queue and its position as they are, so that the next release can judge those writes.
+var errCannotHold = protocol.Errorf(protocol.OldProtocol, "this client cannot keep a write that a restore holds: upgrade the app")

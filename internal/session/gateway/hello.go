@@ -256,9 +256,6 @@ func (c *arrival) welcome(hello *protocol.Hello) (*standing, error) {
 	if err != nil {
 		return nil, err
 	}
-	if epoch, _ := cutRewinds(hello.Position.Epoch); knowsNoBasis(hello) && (epoch != node.Epoch.ID || node.rewound) {
-		return nil, errNoBasis
-	}
 	if err := c.identify(c.socket.ctx, hello); err != nil { // again, since a copy that it has waited for may be another installation's
 		return nil, err
 	}

@@ -50,7 +50,7 @@ func tokenUntil(user int, expires time.Time) string {
 }
 
 func helloOf(user int) *protocol.Hello {
-	return &protocol.Hello{Protocol: protocol.Version, Token: tokenUntil(user, time.Now().Add(time.Hour))}
+	return &protocol.Hello{Protocol: protocol.Version, Token: tokenUntil(user, time.Now().Add(time.Hour)), Holds: true}
 }
 
 // rig is a Server in front of an engine whose every move the test makes.

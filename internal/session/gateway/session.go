@@ -222,6 +222,9 @@ func (c *session) handle(text []byte, heard time.Time) error {
 	case *protocol.Close:
 		c.group.Close(m.IDs, heard)
 	case *protocol.Write:
+		if !c.credentials.holds {
+			return errCannotHold
+		}
 		c.write(m)
 	case *protocol.Token:
 		return c.takeToken(m)
@@ -269,10 +272,9 @@ func (c *session) write(w *protocol.Write) {
 	if c.writes == nil {
 		c.writes = c.server.cfg.Writes(Writer{
 			Client: c.credentials.client, User: c.credentials.who.User, Issued: c.credentials.issued,
-			Holds: c.credentials.holds, Schema: c.server.schema, Fail: c.socket.Close,
+			Schema: c.server.schema, Fail: c.socket.Close,
 		})
 	}
-	w.MayRepeat = c.credentials.successor
 	c.writes.Submit(w, c.credentials.who)
 }
 

@@ -45,7 +45,7 @@ func PremiseOf(write *protocol.Write) (p Premise, hold *protocol.Error) {
 	if write.Barrier && len(write.Ops) == 0 && write.Mutator == "" && write.Unresolved == nil {
 		return p, nil // it changes nothing, so no loss can misdirect it
 	}
-	p.Unseen = write.Basis == "" && (OriginOf(write) != "" || write.MayRepeat) && !isStandIn(write)
+	p.Unseen = write.Basis == "" && OriginOf(write) != "" && !isStandIn(write)
 	p.Retry = write.Retry
 	if write.Hold != "" {
 		hold = protocol.Errorf(protocol.WriteHeld, "%s", write.Hold)

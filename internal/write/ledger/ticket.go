@@ -36,7 +36,6 @@ type Ticket struct {
 	Session     []byte // the argument of levada.has_session, or nil
 
 	Premise Premise // of all the writes for which it stands
-	Holds   bool    // the client can hold a write
 
 	KeepsFailing bool // the write has been tried several times
 
@@ -251,11 +250,7 @@ func (t Ticket) Reject(why *protocol.Error) Statement {
 	rejection, _ := json.Marshal([]protocol.Rejection{{ // cannot fail
 		ID: t.ID, Code: why.Code, Message: string(message[:min(len(message), MaxRejectionRunes)]),
 	}})
-	sql := "SELECT " + advanceSQL
-	if !t.Holds {
-		sql = "SELECT CASE verdict WHEN '" + VerdictHeld + "' THEN levada.expect(verdict) ELSE verdict END FROM (" + sql + ") v (verdict)"
-	}
-	return Statement{SQL: sql, Args: t.arguments(rejection)}
+	return Statement{SQL: "SELECT " + advanceSQL, Args: t.arguments(rejection)}
 }
 
 // Refusal turns a verdict of levada.advance into the error that closes the socket, or nil if the id has been used.

@@ -9,7 +9,7 @@ function greet(user, more, until = "patch") {
   attack.sockets.push(socket);
   Object.assign(socket, { heard: [], say: (message) => socket.readyState === WS.OPEN && socket.send(message.type ? JSON.stringify(message) : message, { binary: false }) });
   return new Promise((resolve) => {
-    socket.on("open", () => socket.say({ type: "hello", protocol: 1, token, queries: [], ...more }));
+    socket.on("open", () => socket.say({ type: "hello", protocol: 1, token, holds: true, queries: [], ...more }));
     socket.on("message", (data, binary) => (data.length < 1e5 && socket.heard.push(String(data)), (until === "patch" ? binary : data.includes(until)) && resolve(socket)));
     socket.on("error", () => {}).on("close", () => resolve(socket));
   });
