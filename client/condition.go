@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -83,9 +85,40 @@ func (c *Client) conditionsOf(ops []Op) (conditions []protocol.Op, _ error) {
 			}
 			maps.Copy(conditions[first+at].Row, part.Row)
 			maps.Copy(conditions[first+at].Types, part.Types)
+			if whole := &conditions[first+at]; whole.Confirmed == nil {
+				whole.Confirmed = part.Confirmed
+			} else {
+				maps.Copy(whole.Confirmed, part.Confirmed)
+			}
+		}
+		if sources := c.sourcesOf(o, answers); len(sources) > 0 {
+			conditions = append(conditions, protocol.Op{Expect: o.op.Table(), Row: key.Row, Types: key.Types, After: sources})
 		}
 	}
 	return conditions, nil
+}
+
+// sourcesOf returns the writes that a copy of a row may have shown. They must be saved, but excuse no change.
+func (c *Client) sourcesOf(o Op, answers []core.Answer) []string {
+	if o.seen == nil || o.seen.row != nil || o.seen.Pending != (Span{}) {
+		return nil
+	} else if _, isLatest := c.pendingIn(o, answers); isLatest {
+		return nil
+	}
+	return c.core.Sources(o.op, o.asSeen(), o.unchanged)
+}
+
+func (o Op) asSeen() protocol.Op {
+	return protocol.Op{Update: o.op.Table(), Row: o.seen.Literals, Types: o.seen.Types}
+}
+
+// pendingIn returns the writes that the seen row showed. A row is not answered anew for as long as its values stay,
+// whichever writes come and go beneath it.
+func (c *Client) pendingIn(o Op, answers []core.Answer) (_ Span, isLatest bool) {
+	if latest, shown, has := c.core.Handed(o.op, answers, func(Row) bool { return true }); has && o.seen.Equals(latest) {
+		return shown, true
+	}
+	return o.seen.Pending, false
 }
 
 // expectation returns a condition on one column, without its table and key.
@@ -98,18 +131,25 @@ func (c *Client) expectation(o Op, column string, answers []core.Answer) (part p
 		if s.Presumed != nil && c.mayHaveOlder(s.Presumed) {
 			return part, fmt.Errorf("%w: it no longer has the result in which the app got this row, so give that row as seen", ErrNotSeen)
 		}
-		return literalOf(column, s.Sight, s.After)
+		part, err = literalOf(column, s.Sight, s.After)
+		return withConfirmed(part, column, s.Confirmed), err
 	}
-	// A row is not answered anew for as long as its values stay, whichever writes come and go beneath it.
-	pending := o.seen.Pending
-	if latest, shown, has := c.core.Handed(o.op, answers, func(Row) bool { return true }); has && o.seen.Equals(latest) {
-		pending = shown
+	pending, _ := c.pendingIn(o, answers)
+	after, err := c.core.Beneath(o.op, pending)
+	if err == nil {
+		part, err = c.seenValue(o, column, after)
 	}
-	if part.After, err = c.core.Beneath(o.op, pending); err != nil {
-		return part, err
-	}
+	return withConfirmed(part, column, c.core.ValueBeneath(o.op, column, pending)), err
+}
+
+var errOtherRow = errors.New("the row that was seen must be the one that is written")
+
+func (c *Client) seenValue(o Op, column string, after []string) (part protocol.Op, _ error) {
 	if o.seen.row == nil && o.seen.Literals[column] != nil {
-		part.Row = map[string]json.RawMessage{column: o.seen.Literals[column]}
+		if !c.core.IsSameRow(o.op, o.asSeen()) {
+			return part, errOtherRow
+		}
+		part = protocol.Op{Row: map[string]json.RawMessage{column: o.seen.Literals[column]}, After: after}
 		if label := o.seen.Types[column]; label != "" {
 			part.Types = map[string]string{column: label}
 		}
@@ -117,12 +157,27 @@ func (c *Client) expectation(o Op, column string, answers []core.Answer) (part p
 	} else if o.seen.row != nil {
 		if sight, has := o.seen.row.Seen(column); has {
 			if _, _, same := c.core.Handed(o.op, []core.Answer{{Rows: []Row{*o.seen.row}}}, o.seen.Equals); !same {
-				return part, errors.New("the row that was seen must be the one that is written")
+				return part, errOtherRow
 			}
-			return literalOf(column, sight, part.After)
+			return literalOf(column, sight, after)
 		}
 	}
 	return part, fmt.Errorf("%w: the row that was seen lacks %q", ErrNotSeen, column)
+}
+
+// A trail has no longer text, unless that was in a condition.
+const longestConfirmed = 2 * 256
+
+// withConfirmed adds the value beneath a condition's writes, if those showed another.
+func withConfirmed(part protocol.Op, column string, confirmed *replica.Sight) protocol.Op {
+	if confirmed == nil || len(part.After) == 0 || cmp.Or(part.Types[column], confirmed.Type) != confirmed.Type {
+		return part
+	}
+	was, err := literalOf(column, *confirmed, nil)
+	if literal := was.Row[column]; err == nil && len(literal) <= longestConfirmed && !bytes.Equal(literal, part.Row[column]) {
+		part.Confirmed = was.Row
+	}
+	return part
 }
 
 // literalOf labels the value with the type in which it was read, whatever the write's own values were made for.

@@ -4,6 +4,8 @@
 Both guess whose change the user had seen, and both lost saved edits: tabs and retries share a client ([DEV13](bugs/DEV13-a-tab-passed-by-another-tabs-version.md)),
 two devices can reach the same value ([DEV20](bugs/DEV20-an-edit-on-a-rejected-one-passed.md)), and the replica can be ahead of the app ([NAT1](bugs/NAT1-a-condition-read-the-replica.md), [DEV7](bugs/DEV7-a-condition-ignored-the-snapshot.md)).
 
+[3320](3320-what-lay-beneath-a-condition.md) has since changed how a trail names its writes.
+
 ## The rule
 
 Each write has a name that its retries keep. A condition lists the pending writes that its row showed. All must have been saved, and each cell must have the shown value, or have been led from there by those writes alone.

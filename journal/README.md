@@ -1021,6 +1021,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3200](3200-only-the-app-rejects-a-mutator.md) Only the app rejects a mutator
 - [3201](3201-which-columns-an-orm-uses.md) Which columns an ORM uses
 - [3202](3202-the-last-look-and-the-commit.md) The last look and the commit
+- [3320](3320-what-lay-beneath-a-condition.md) What lay beneath a condition
 - [3141](3141-two-things-that-a-device-cannot-tell.md) Two things that a device cannot tell yet
 - [3380](3380-one-index-for-all-time-zones.md) One index for all time zones
 - [3381](3381-a-slice-ends-by-the-clock.md) A slice ends by the clock

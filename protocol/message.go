@@ -135,6 +135,8 @@ type Write struct {
 	Run string `json:"run,omitempty"`
 	// As names the write for Op.After, in the form of an origin. All its tries have the same, under any client id.
 	As string `json:"as,omitempty"`
+	// Follows has the other runs on whose writes the conditions of a write without As were made.
+	Follows []string `json:"follows,omitempty"`
 	// Basis names the rows that the device had when the write was made.
 	Basis string `json:"basis,omitempty"`
 	// Bases are those of the patches that brought the real ids in the write. Postgres must have these too.
@@ -177,6 +179,8 @@ type Op struct {
 	Row    map[string]json.RawMessage `json:"row"`
 	// After has the names of the writes to a condition's row that were shown as pending, but for those that one of them names.
 	After []string `json:"after,omitempty"`
+	// Confirmed has the values that lay beneath those writes, for the short columns of Row in which they showed another.
+	Confirmed map[string]json.RawMessage `json:"confirmed,omitempty"`
 	// Serial names a key column of an insert that Postgres is to fill in. Its value in Row is a temporary id.
 	Serial string `json:"serial,omitempty"`
 	// Keep names the columns whose JSON may have been respelled since it was read, so a stored value that it stands for stays.

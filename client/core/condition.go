@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,6 +31,8 @@ type Answer struct {
 type Sighting struct {
 	replica.Sight
 	After []string
+	// Confirmed is the value beneath those writes, if it is known.
+	Confirmed *replica.Sight
 	// Presumed names the row if the value is the replica's, since no answer has it and the app has not written it.
 	Presumed []replica.Item
 }
@@ -48,6 +51,8 @@ type rowEdits struct {
 	edits []replica.Edit
 	// onAll says that its condition was made on all the earlier writes to the row, and so answers for them.
 	onAll bool
+	// lowest is its first edit as it was laid when no earlier write to the row was pending any more.
+	lowest *replica.Edit
 }
 
 type editLog struct {
@@ -57,9 +62,13 @@ type editLog struct {
 	byRow   map[replica.Item][]rowEdits
 
 	lostFailure uint64 // the ref of the last write that has failed, and left the log
+	lost        uint64 // likewise, with any outcome
 }
 
 func (ws *writes) nextName() string { return fmt.Sprintf("%s.%d", ws.launch, ws.lastRef+1) }
+
+// name is as protocol.Write.Name has it.
+func (w *pendingWrite) name() string { return cmp.Or(w.As, w.Origin) }
 
 func (ws *writes) span() Span {
 	if len(ws.pending) == 0 {
@@ -85,7 +94,7 @@ func (l *editLog) note(w *pendingWrite, edits []replica.Edit) {
 		if l.pending == nil {
 			l.pending, l.byRow = map[uint64]*loggedWrite{}, map[replica.Item][]rowEdits{}
 		}
-		logged = &loggedWrite{ref: w.Ref, name: cmp.Or(w.As, w.Origin)} // as protocol.Write.Name has it
+		logged = &loggedWrite{ref: w.Ref, name: w.name()}
 		l.pending[w.Ref] = logged
 	}
 	var fresh map[replica.Item]bool
@@ -98,11 +107,15 @@ func (l *editLog) note(w *pendingWrite, edits []replica.Edit) {
 			}
 			list, fresh[edit.Item] = slices.Insert(list, at, rowEdits{loggedWrite: logged}), true
 			l.byRow[edit.Item], logged.items = list, append(logged.items, edit.Item)
-		} else if !fresh[edit.Item] {
+		}
+		if !edit.Expects && list[at].lowest == nil && (at == 0 || l.pending[list[at-1].ref] == nil) {
+			list[at].lowest, logged.bytes = new(edit), logged.bytes+edit.Bytes()
+		}
+		if edit = edit.WithoutFound(); !fresh[edit.Item] {
 			continue
 		}
 		list[at].edits, logged.bytes = append(list[at].edits, edit), logged.bytes+edit.Bytes()
-		if len(edit.After) > 0 && at > 0 && strings.HasSuffix(w.As, "."+strconv.FormatUint(w.Ref, 10)) { // so it is no retry
+		if edit.Compares() && at > 0 && strings.HasSuffix(w.As, "."+strconv.FormatUint(w.Ref, 10)) { // so it is no retry
 			list[at].onAll = list[at].onAll || slices.Contains(edit.After, list[at-1].name)
 		}
 	}
@@ -118,7 +131,7 @@ func (l *editLog) settle(ref uint64, saved bool) {
 	for len(l.settled) > mostLoggedWrites || l.bytes > mostLoggedBytes && len(l.settled) > 1 {
 		oldest := l.settled[0]
 		l.settled[0], l.settled, l.bytes = nil, l.settled[1:], l.bytes-oldest.bytes
-		if oldest.failed {
+		if l.lost = max(l.lost, oldest.ref); oldest.failed {
 			l.lostFailure = max(l.lostFailure, oldest.ref)
 		}
 		for _, item := range oldest.items {
@@ -231,6 +244,23 @@ func (ws *writes) beneath(op protocol.Op, shown Span, upTo uint64) (names []stri
 	return names, nil
 }
 
+// ValueBeneath returns the value that lay beneath those writes in a column. It is no later than that moment's.
+func (c *Core) ValueBeneath(op protocol.Op, column string, shown Span) *replica.Sight {
+	ws := &c.writes
+	keys := ws.spellings(op)
+	if keys == nil || shown.After < ws.log.lost {
+		return nil
+	}
+	item, _ := ws.synced.replica.ItemOf(keys[0])
+	list := ws.log.byRow[item]
+	if at, _ := slices.BinarySearchFunc(list, shown.After+1, byRef); at < len(list) && list[at].ref <= shown.Last && list[at].lowest != nil {
+		if sight, has := list[at].lowest.Found(column); has {
+			return &sight
+		}
+	}
+	return nil
+}
+
 // Seen returns a column of the row that an operation names. The answers are those that the app has, the latest first.
 // The replica stands in only for a value that the app has neither been handed nor written.
 func (c *Core) Seen(op protocol.Op, column string, answers []Answer) (s Sighting, err error) {
@@ -244,6 +274,7 @@ func (c *Core) Seen(op protocol.Op, column string, answers []Answer) (s Sighting
 		return has
 	})
 	var by uint64
+	handed := s.Sight
 	replaced, trusted := false, shown.Last
 	if !isHanded {
 		trusted = ws.span().After
@@ -268,8 +299,54 @@ func (c *Core) Seen(op protocol.Op, column string, answers []Answer) (s Sighting
 			s.Presumed = append(s.Presumed, item)
 		}
 	}
+	if !isHanded {
+		s.Confirmed = c.ValueBeneath(op, column, Span{After: shown.After, Last: ws.lastRef})
+	} else if before, _ := ws.beneath(op, shown, shown.Last); len(before) > 0 {
+		s.Confirmed = c.ValueBeneath(op, column, shown)
+	} else {
+		s.Confirmed = &handed
+	}
 	s.After, err = ws.beneath(op, shown, ws.lastRef)
 	return s, err
+}
+
+// Sources returns the names of the pending and failed writes from which a copy of an operation's row may have values.
+func (c *Core) Sources(op, copied protocol.Op, compared []string) (names []string) {
+	ws := &c.writes
+	note := func(name string, ops iter.Seq[protocol.Op]) {
+		types := protocol.ValueTypes{}
+		for other := range ops {
+			if other = types.Next(other); other.Expect == "" && name != "" && !slices.Contains(names, name) &&
+				other.Table() == op.Table() && c.IsSameRow(op, other) && ws.synced.replica.MayHaveGiven(other, copied, compared) {
+				names = append(names, name)
+			}
+		}
+	}
+	for _, k := range ws.kept.writes {
+		note(k.Write.name(), k.Write.allOps)
+	}
+	for _, key := range ws.spellings(op) {
+		item, _ := ws.synced.replica.ItemOf(key)
+		for _, e := range ws.log.byRow[item] {
+			if e.failed || ws.log.pending[e.ref] != nil {
+				for _, edit := range e.edits {
+					note(e.name, slices.Values([]protocol.Op{edit.Op}))
+				}
+			}
+		}
+	}
+	return names
+}
+
+// IsSameRow reports whether two operations name one row, or one of them names none.
+func (c *Core) IsSameRow(op, other protocol.Op) bool {
+	rows := c.writes.synced.replica
+	if rows == nil {
+		return true
+	}
+	item, fits := rows.ItemOf(c.writes.asShown(op))
+	otherItem, otherFits := rows.ItemOf(c.writes.asShown(other))
+	return !fits || !otherFits || item == otherItem
 }
 
 // KeyOf returns an operation with only its key, or false if that does not fit a table of the replica.

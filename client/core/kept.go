@@ -79,6 +79,7 @@ type keptList struct {
 	writes  []keptWrite
 	held    int             // so many of those are held
 	heldIDs map[string]bool // the temporary ids of their inserts
+	revised bool            // some may have changed since the last Delta
 	changed bool            // since the caller was last told
 }
 
@@ -143,12 +144,12 @@ func (c *Core) retry(ref uint64, anyway bool) (newRef uint64, err error) {
 	}
 	k := ws.kept.writes[place]
 	w := pendingWrite{
-		Ops: cloneOps(k.Write.Ops), Mutator: k.Write.Mutator, Args: k.Write.Args, Guessed: k.Write.Guessed,
+		Ops: cloneOps(slices.Concat(k.Write.Ops, k.Write.RetryOps)), Mutator: k.Write.Mutator, Args: k.Write.Args, Guessed: k.Write.Guessed,
 		Temporary: k.Write.Temporary, Bases: slices.Clone(k.Write.Bases), Inserts: slices.Clone(k.Write.Inserts),
 		FirstRef: k.place(), Unsure: k.maybeSaved(ws.line), Shows: cloneOps(k.Write.Shows),
 	}
 	// A write that no longer needs those beneath it cannot stand for them.
-	if w.As = k.Write.As; anyway && slices.ContainsFunc(w.Ops, func(op protocol.Op) bool { return len(op.After) > 0 }) {
+	if w.As = k.Write.name(); anyway && slices.ContainsFunc(w.Ops, func(op protocol.Op) bool { return len(op.After) > 0 }) {
 		w.As = ws.nextName()
 	}
 	w.Ops = slices.DeleteFunc(w.Ops, func(op protocol.Op) bool { return anyway && op.Expect != "" })

@@ -220,12 +220,16 @@ func (c *Core) Delta(outcomes []Outcome) (d Delta) {
 	st, s := c.stored, c.withoutRows(outcomes)
 	st.updateRows(&d, &c.synced)
 	update(&d, pendingList, &st.pending, s.Pending, c.writes.unrevised, refOfPending)
-	update(&d, keptWritesList, &st.kept, s.Kept, len(s.Kept), refOfKept)
+	unrevised := len(s.Kept)
+	if c.writes.kept.revised {
+		unrevised = 0
+	}
+	update(&d, keptWritesList, &st.kept, s.Kept, unrevised, refOfKept)
 	update(&d, untoldList, &st.untold, s.Untold, len(s.Untold), refOfUntold)
 	update(&d, idList, &st.ids, s.MadeIDs, len(s.MadeIDs), wholeID)
 	open := c.queries.toStore()
 	update(&d, queryList, &st.queries, open, len(open), hashOfAsked)
-	c.writes.unrevised = len(s.Pending)
+	c.writes.unrevised, c.writes.kept.revised = len(s.Pending), false
 	s.Pending, s.Kept, s.Untold, s.MadeIDs, s.Schema = nil, nil, nil, nil, nil
 	h := head{saved: s, SchemaHash: st.schemaHash}
 	if st.replica != nil {

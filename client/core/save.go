@@ -189,6 +189,7 @@ func restore(config Config, now time.Time, s saved, rows func() (*replica.Replic
 		restored.Salt, restored.Indexed = c.synced.salt, config.Stored
 		c.synced.replica, c.synced.schema = restored, schema{s.SchemaID, text}
 	}
+	c.writes.noteNameless()
 	c.writes.replay()
 	return c, nil
 }

@@ -120,6 +120,9 @@ type pendingWrite struct {
 	Origin string `json:"origin,omitempty"`
 	// As is as in protocol.Write.
 	As string `json:"as,omitempty"`
+	// Only a write that an earlier release stored has these: see nameless.go.
+	Follows  []string      `json:"follows,omitempty"`
+	RetryOps []protocol.Op `json:"retry_ops,omitempty"`
 	// Run is the run of the app that queued it, unless that is Origin's.
 	Run string `json:"run,omitempty"`
 	// Traced says that it is never sent without its Origin, as an earlier release's write may have been.
@@ -343,7 +346,7 @@ func (ws *writes) message(w *pendingWrite) *protocol.Write {
 		m.Hold = holdForLostID
 	default:
 		m.Ops, m.Mutator, m.Args, m.Guessed, m.Bigints = w.Ops, w.Mutator, w.Args, w.Guessed, sixteenDigits.Match(w.Args)
-		m.Ops, m.As = protocol.Guarded(m.Ops), w.As
+		m.Ops, m.As, m.Follows = protocol.Guarded(m.Ops), w.As, w.Follows
 	}
 	return m
 }

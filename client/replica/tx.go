@@ -75,7 +75,7 @@ func (tx *Tx) Apply(op protocol.Op) error {
 	}
 	next := merge(t, nil, given)
 	old := r.find(t, next)
-	tx.noteWritten(t, next, op, given)
+	tx.noteWritten(t, next, old, op, given)
 	known := func(data row.Row) row.Row {
 		if data == nil {
 			return nil

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
@@ -37,12 +38,61 @@ func sightOf(t *row.Table, column int, cell row.Cell) Sight {
 // Edit is what one of a write's operations or conditions says of its row.
 type Edit struct {
 	Item
-	Replaces bool     // it is an insert or a delete
-	Expects  bool     // it is a condition
-	After    []string // as in that
+	Op       protocol.Op // unless it is a condition
+	Replaces bool        // it is an insert or a delete
+	Expects  bool        // it is a condition
+	After    []string    // as in that
 
 	table *row.Table
 	cells map[int]row.Cell
+	found row.Row
+}
+
+// Found returns the value that its row had in a column before it.
+func (e Edit) Found(name string) (Sight, bool) {
+	t := e.table
+	if e.found == nil {
+		return Sight{}, false
+	}
+	column := t.ColumnCalled(name)
+	if column < 0 || t.Families() != 0 && t.FamiliesIn(e.found)&t.FamilyOf(column) == 0 {
+		return Sight{}, false
+	}
+	return sightOf(t, column, e.found.Cell(column)), true
+}
+
+// Compares reports whether it is a condition on more than its row's key.
+func (e Edit) Compares() bool { return e.Expects && len(e.cells) > len(e.table.Key) }
+
+// WithoutFound lets go of that row.
+func (e Edit) WithoutFound() Edit {
+	e.found = nil
+	return e
+}
+
+// MayHaveGiven reports whether a copy of a row has a value that an operation changed, and that is either compared or is not
+// the row's present one. The copy is in the form of an operation.
+func (r *Replica) MayHaveGiven(op, copied protocol.Op, compared []string) bool {
+	t, key := r.keyOf(op)
+	if key == nil {
+		return false
+	}
+	given, _, _ := parseCells(t, op)
+	now, gave := r.find(t, key), false
+	for name, literal := range copied.Row {
+		column := t.ColumnCalled(name)
+		cell, gives := given[column]
+		if !gives || slices.Contains(t.Key, column) {
+			continue
+		}
+		has, _, err := parseCells(t, protocol.Op{Row: map[string]json.RawMessage{name: literal}, Types: copied.Types})
+		same, isCompared := err == nil && cell.Same(has[column]), slices.Contains(compared, name)
+		if isCompared && !same {
+			return false
+		}
+		gave = gave || same && !slices.Contains(op.Same, name) && (isCompared || now == nil || !cell.Same(now.Cell(column)))
+	}
+	return gave
 }
 
 // Gives returns the value that it sets or expects in a column.
@@ -57,20 +107,20 @@ func (e Edit) Gives(name string) (Sight, bool) {
 
 // Bytes is about how much memory it takes.
 func (e Edit) Bytes() int {
-	n := 256 + 16*len(e.After)
+	n := 256 + 16*len(e.After) + len(e.found)
 	for _, cell := range e.cells {
 		n += len(cell)
 	}
 	return n
 }
 
-func (tx *Tx) noteWritten(t *row.Table, data row.Row, op protocol.Op, given map[int]row.Cell) {
+func (tx *Tx) noteWritten(t *row.Table, data, old row.Row, op protocol.Op, given map[int]row.Cell) {
 	r, item := tx.replica, writtenItem(t, data)
 	if r.written == nil {
 		r.written = map[Item]bool{}
 	}
 	r.written[item] = true
-	tx.Edits = append(tx.Edits, Edit{Item: item, Replaces: op.Insert != "" || op.Delete != "", table: t, cells: given})
+	tx.Edits = append(tx.Edits, Edit{Item: item, Op: op, Replaces: op.Insert != "" || op.Delete != "", table: t, cells: given, found: old})
 }
 
 func (tx *Tx) noteCondition(op protocol.Op) {

@@ -215,7 +215,7 @@ func TestTheNotesForConditionsAreBoundedAndCollected(t *testing.T) {
 	for some := range slices.Chunk(writes, protocol.MaxPendingWrites) {
 		j.runAll(j.writer, "a", j.schema, some...)
 	}
-	j.want("SELECT (rev, (SELECT array_agg(jsonb_array_length(cells->'rev'->'steps')) FROM levada.trail)) FROM job",
+	j.want("SELECT (rev, (SELECT array_agg(jsonb_array_length(cells->'2'->'steps')) FROM levada.trail)) FROM job",
 		fmt.Sprintf("(%d,{%d})", 1+len(writes), sqlgen.MostSteps))
 	j.want(fmt.Sprintf("SELECT count(*) BETWEEN %d AND 2 * %[1]d FROM levada.saved, unnest(numbers)", ledger.MostSavedRanges), "true")
 

@@ -182,7 +182,7 @@ func size(write *protocol.Write) int {
 	if u := write.Unresolved; u != nil {
 		n += size(withBody(*write, u)) + 8*len(u.Uses)
 	}
-	for _, name := range slices.Concat(write.Tables, write.Bases) {
+	for _, name := range slices.Concat(write.Tables, write.Bases, write.Follows) {
 		n += perColumn + len(name)
 	}
 	for table, hint := range write.Hints {
@@ -197,6 +197,9 @@ func size(write *protocol.Write) int {
 	for _, op := range write.Ops {
 		n += perOp + len(op.Insert) + len(op.Update) + len(op.Upsert) + len(op.Delete) + len(op.Expect) + len(op.Serial)
 		for name, value := range op.Row {
+			n += perColumn + len(name) + len(value)
+		}
+		for name, value := range op.Confirmed {
 			n += perColumn + len(name) + len(value)
 		}
 		for name, label := range op.Types {

@@ -6,10 +6,10 @@
 
 **Cause.** The link from a row to its pending writes was in a `WeakMap`, which knows no proxy.
 
-**Fix.** The link is a function under a symbol of the row, which proxies pass on.
+**Fix.** The link is a function under a symbol of the row, which proxies pass on. A copy is judged by its values ([3320](../3320-what-lay-beneath-a-condition.md)), in every client. Dart, Kotlin and C now also refuse a `seen` that is another row.
 
-**What failed.** A spread still loses the link, so that part stays open. An enumerable symbol would survive it, but would fail apps' own deep comparisons of rows. Naming the row's rejected writes for every copy would reject a form that was opened afterwards.
+**What failed.** An enumerable symbol would survive a spread, but would fail apps' own deep comparisons of rows. Naming the row's rejected writes for every copy would reject a form that was opened afterwards.
 
-**Tests.** `conditions.test.ts`. For a copy, `rvc2.known.ts` is expected to fail.
+**Tests.** `conditions.test.ts`, the shared cases with each kind of copy, and `TestACopyOfARowWaitsForTheWritesThatItMayHaveShown`.
 
-**Cost.** None that we know of.
+**Cost.** A tab keeps the rows that its failed and its last 1,024 saved writes showed.

@@ -15,6 +15,8 @@ var apps = map[string]app{
 	"a trigger raises the version":          {on: version, trigger: immediate, kinds: []kind{conditional, aside, plain, mutator}},
 	"a deferred trigger raises the version": {on: version, trigger: deferred, kinds: []kind{conditional, plain}},
 	"a trigger raises a new row's version":  {on: version, trigger: immediate, kinds: []kind{insert, conditional, plain}},
+	"the app guesses what a trigger raises": {on: version, trigger: immediate, kinds: []kind{conditional, guessing, plain}},
+	"a trigger tidies the text":             {on: text, trigger: immediate, tidies: true, kinds: []kind{conditional, aside, plain}},
 	"the app raises the version":            {on: version, raises: true, kinds: []kind{conditional}},
 	"the app raises a new row's version":    {on: version, raises: true, kinds: []kind{insert, conditional}},
 	"there is no version":                   {on: text, kinds: []kind{conditional, aside, plain, mutator}},
@@ -46,7 +48,10 @@ func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 		anyStep:        {"a deferred trigger raises the version", unsafe},
 		narrow:         {"a deferred trigger raises the version", needless},
 		beforeDeferred: {"a deferred trigger raises the version", needless},
-		noRenaming:     {"a trigger raises the version", needless},
+		standsAlone:    {"a trigger raises the version", needless},
+		renames:        {"a trigger tidies the text", needless},
+		shownOnly:      {"a trigger tidies the text", needless},
+		guessCounts:    {"the app guesses what a trigger raises", unsafe},
 	} {
 		t.Run(string(f), func(t *testing.T) {
 			t.Parallel()

@@ -38,7 +38,10 @@ const (
 	anyStep        flaw = "a step need not be named"
 	narrow         flaw = "only conditional writes leave trails"
 	beforeDeferred flaw = "trails are left before deferred triggers"
-	noRenaming     flaw = "a write does not take the place of those that it names"
+	standsAlone    flaw = "a write does not stand for those that it names"
+	renames        flaw = "a write takes the place of those that it names"
+	shownOnly      flaw = "a condition lacks the confirmed value"
+	guessCounts    flaw = "a step may have found the guess that was shown"
 )
 
 // write is one try.
@@ -48,6 +51,7 @@ type write struct {
 	sets      row // zero where it sets nothing
 	on        column
 	shown     int
+	confirmed int // beneath the pending writes
 	after     set
 
 	device, tab int
@@ -73,13 +77,12 @@ func (w write) anyway() write {
 	return w
 }
 
-// step has found 0 if its write vouches for the value, and guessed if it gave one that was not stored.
+// step has found 0 if its write vouches for the value. It is guessed if the write gave one that was not stored.
 type step struct {
-	by    set
-	found int
+	by      set
+	found   int
+	guessed bool
 }
-
-const guessed = -1
 
 type trail struct {
 	value int
@@ -91,6 +94,17 @@ type database struct {
 	row    row
 	saved  set
 	trails [columns]trail
+	named  []*write // the saved writes that name others
+}
+
+// withNamed adds the writes for which some stand.
+func (d database) withNamed(names set) set {
+	for _, w := range slices.Backward(d.named) {
+		if w.name&names != 0 {
+			names |= w.after
+		}
+	}
+	return names
 }
 
 func (d database) passes(w *write, f flaw) bool {
@@ -101,12 +115,12 @@ func (d database) passes(w *write, f flaw) bool {
 	if stored == w.shown {
 		return true
 	}
-	showsGuess := false
+	showsGuess, names := false, d.withNamed(w.after)
 	for _, s := range slices.Backward(t.steps) {
-		showsGuess = showsGuess || s.found == guessed
-		if t.value != stored || s.by&w.after == 0 && f != anyStep {
+		showsGuess = showsGuess || s.guessed && f != guessCounts
+		if t.value != stored || s.by&names == 0 && f != anyStep {
 			break
-		} else if s.found == 0 || s.found == w.shown && !showsGuess {
+		} else if s.found == 0 || s.found == w.shown && !showsGuess || s.found == w.confirmed && f != shownOnly {
 			return true
 		}
 	}
@@ -125,34 +139,37 @@ func (d database) save(w *write, a app, f flaw) database {
 	if a.trigger != noTrigger {
 		d.row[version] = max(found[version], w.sets[version]) + 1
 	}
+	if a.tidies && w.sets[text] != 0 {
+		d.row[text]++
+	}
 	if a.trigger != deferred || f != beforeDeferred {
 		left = d.row
 	}
 	if d.saved |= w.name; w.kind == mutator || f == narrow && w.on == none {
 		return d
 	}
+	if w.after != 0 && f != standsAlone && f != renames {
+		d.named = append(slices.Clip(d.named), w)
+	}
 	for c := range columns {
-		given, noted := w.sets[c], found[c]
+		given, noted := w.sets[c], step{by: w.name, found: found[c]}
 		if c == w.on {
 			given = w.shown
 		} else if given != left[c] && found.exists() {
-			if given != 0 {
-				noted = guessed
-			}
-			given = 0
+			noted.guessed, given = given != 0, 0
 		}
 		t := trail{d.trails[c].value, slices.Clone(d.trails[c].steps)}
 		switch changed := found[c] != left[c]; {
 		case given != 0 && (given != left[c] || t.steps != nil || c == w.on), changed && f == plainVouches:
-			t = trail{left[c], []step{{w.name, 0}}}
-		case given != 0 || !changed:
+			t = trail{left[c], []step{{by: w.name}}}
+		case given != 0 || !changed && !noted.guessed:
 		case t.value == found[c]:
-			t = trail{left[c], append(t.steps, step{w.name, noted})}
+			t = trail{left[c], append(t.steps, noted)}
 		default:
-			t = trail{left[c], []step{{w.name, noted}}}
+			t = trail{left[c], []step{noted}}
 		}
 		for i, s := range t.steps {
-			if s.by&w.after != 0 && f != noRenaming {
+			if s.by&w.after != 0 && f == renames {
 				t.steps[i].by = w.name
 			}
 		}

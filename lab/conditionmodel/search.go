@@ -11,6 +11,7 @@ const (
 	conditional kind = "sets the text on a condition"
 	aside       kind = "sets the other column on a condition on that"
 	plain       kind = "sets the text"
+	guessing    kind = "sets the text, and guesses the version"
 	mutator     kind = "sets the text by a mutator"
 	insert      kind = "inserts the row"
 )
@@ -27,13 +28,14 @@ type app struct {
 	on      column // of its conditional writes
 	trigger trigger
 	raises  bool // each of its writes raises the version
+	tidies  bool // its trigger also changes each text that is given
 	kinds   []kind
 }
 
 // What can go wrong.
 const (
 	unsafe   = "a write replaced a change that its maker had not seen"
-	needless = "a write was rejected, though all beneath it were saved in order and nobody else wrote"
+	needless = "a write was rejected, though all beneath it were saved in order and nobody else changed its column"
 )
 
 type entry struct {
@@ -141,8 +143,11 @@ func (s *search) judge(w *write, passes bool) {
 		if !e.saved {
 			continue
 		}
-		if unseen, unshown = unseen|e.bit&^w.saw, unshown|e.bit&^w.shows; e.sets[w.on] != 0 {
+		if unseen |= e.bit &^ w.saw; e.sets[w.on] != 0 {
 			lastSetter = e.bit
+		}
+		if w.on == version || e.sets[w.on] != 0 {
+			unshown |= e.bit &^ w.shows
 		}
 		if slices.Contains(w.beneath, e.bit) {
 			beneath, exact = append(beneath, e.bit), exact && e.name == e.bit && (e.kind != mutator || s.trigger == noTrigger)
@@ -232,7 +237,10 @@ func (s *search) makeEach(tab, at int, pending []*write) {
 		case k == aside:
 			w.sets, w.on, w.shown, w.after = row{other: 10 * s.made}, other, shown[other], namesOf(laid)
 		}
-		if s.raises {
+		if w.on != none {
+			w.confirmed = s.dbAt(at).row[w.on]
+		}
+		if s.raises || k == guessing {
 			w.sets[version] = shown[version] + 1
 		}
 		s.try("is made", &w)

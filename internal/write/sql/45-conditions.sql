@@ -44,11 +44,11 @@ BEGIN
     IS NOT TRUE);
 END $$;
 
--- A row's trail says how one user's latest writes have led to those of its values that triggers made. "cells" has, by column,
+-- A trail says how one user's latest writes have led to those of a row's values that triggers made. "cells" has, by column id,
 -- {"value": HASH, "steps": [[NAME, HASH], ...]}: the value that they left, and in their order each write with the value that it
 -- found. A write that made the row, stored its own value or had the column in its condition has null there, and is the first.
 -- A step ends with true if its write gave a value that was not stored: the device showed that, and not what any step had found.
--- "lsn" is the latest write's.
+-- Under "" it has the latest writes that name others on the trail, each as [NAME, [NAME, ...]]. "lsn" is the latest write's.
 CREATE TABLE IF NOT EXISTS levada.trail (
   id bytea PRIMARY KEY, owner text NOT NULL, cells jsonb NOT NULL, lsn bigint NOT NULL, touched timestamptz NOT NULL);
 
@@ -58,14 +58,45 @@ CREATE OR REPLACE FUNCTION levada.value_hash(value text) RETURNS int8 LANGUAGE s
 RETURN hashtextextended(quote_nullable(value) COLLATE "C", 0);
 CREATE OR REPLACE FUNCTION levada.present_lsn() RETURNS int8 LANGUAGE sql RETURN pg_current_wal_insert_lsn() - '0/0';
 
+-- Whoever names a write no longer names those beneath it, so it stands for them. A form may still name those alone.
+-- with_heir notes that in a trail's cells. The oldest such write then takes the place of those for which it stood.
+CREATE OR REPLACE FUNCTION levada.with_heir(cells jsonb, name text, beneath text[]) RETURNS jsonb
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  heirs  jsonb := coalesce(cells->'', '[]');
+  oldest jsonb := heirs->0;
+  known  jsonb;
+  named  jsonb;
+BEGIN
+  cells := cells - '';
+  known := jsonb_path_query_array(cells, 'strict $.*.steps[*][0] ? (@ != $name)', jsonb_build_object('name', name));
+  IF known = '[]' THEN
+    RETURN cells;
+  END IF;
+  known := known || jsonb_path_query_array(heirs, 'strict $[*][0]');
+  named := (SELECT jsonb_agg(one) FROM unnest(beneath) one WHERE known ? one);
+  IF named IS NOT NULL AND heirs->-1 IS DISTINCT FROM jsonb_build_array(name, named) THEN
+    heirs := heirs || jsonb_build_array(jsonb_build_array(name, named));
+  END IF;
+  IF jsonb_array_length(heirs) > {{most_steps}} THEN
+    heirs := heirs - 0;
+    cells := (
+      SELECT jsonb_object_agg(key, jsonb_set(value, '{steps}', (
+        SELECT jsonb_agg(CASE WHEN oldest->1 ? (step->>0) THEN jsonb_set(step, '{0}', oldest->0) ELSE step END ORDER BY place)
+        FROM jsonb_array_elements(value->'steps') WITH ORDINALITY AS s (step, place))))
+      FROM jsonb_each(cells));
+  END IF;
+  RETURN CASE WHEN heirs = '[]' THEN cells ELSE cells || jsonb_build_object('', heirs) END;
+END $$;
+
 -- leave_trail follows a write, whose transaction has the row's lock. It takes hashes by column: of what the write has given or
 -- expected, of what it has found, and of what is stored. Any may be NULL. A write may call it several times for one row.
--- Whoever names this write no longer names those beneath it, so it takes their place. "seen" is the version of its basis.
+-- "seen" is the version of its basis.
 CREATE OR REPLACE FUNCTION levada.leave_trail(row_name text, whose text, name text, beneath text[], seen bigint,
   expected boolean, columns text[], given int8[], earlier int8[], stored int8[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 DECLARE
-  row_id  CONSTANT bytea := levada.row_hash(row_name);
+  row_id  CONSTANT bytea := levada.row_hash(row_name || whose);
   was     jsonb;
   at      bigint;
   next    jsonb;
@@ -76,14 +107,14 @@ DECLARE
   added   jsonb;
   initial int8;
 BEGIN
-  SELECT cells, lsn INTO was, at FROM levada.trail WHERE id = row_id AND owner = whose;
+  SELECT cells, lsn INTO was, at FROM levada.trail WHERE id = row_id;
   next := coalesce(was, '{}');
   FOR i IN 1..cardinality(columns) LOOP
     -- A trigger that stores another value may have thrown the given one away, and built on another user's change.
     guessed := (given[i] <> stored[i] AND cardinality(earlier) > 0) IS TRUE;
     own := CASE WHEN NOT guessed THEN given[i] END;
     initial := coalesce(own, earlier[i]);
-    CONTINUE WHEN (initial <> stored[i] OR own = stored[i] AND (expected OR next ? columns[i]) OR guessed AND next ? columns[i]) IS NOT TRUE;
+    CONTINUE WHEN (initial <> stored[i] OR own = stored[i] AND (expected OR next ? columns[i]) OR guessed) IS NOT TRUE;
     added := jsonb_build_array(jsonb_build_array(name, coalesce(initial, 0)) || CASE WHEN guessed THEN '[true]' ELSE '[]' END::jsonb);
     cell := next->columns[i];
     IF own IS NOT NULL THEN
@@ -94,18 +125,15 @@ BEGIN
         jsonb_build_object('more', CASE WHEN at <= seen THEN 2 ELSE {{most_steps}} - 2 END))
         || added;
     ELSIF (cell->'value')::int8 = stored[i] AND cell->'steps'->-1->>0 = name THEN
-      CONTINUE;
+      CONTINUE WHEN NOT guessed;
+      steps := jsonb_set(cell->'steps', '{-1,2}', 'true');
     ELSE
       steps := added;
     END IF;
     next := next || jsonb_build_object(columns[i], jsonb_build_object('value', stored[i], 'steps', steps));
   END LOOP;
   IF was IS NOT NULL AND cardinality(beneath) > 0 THEN
-    next := (
-      SELECT jsonb_object_agg(key, jsonb_set(value, '{steps}', (
-        SELECT jsonb_agg(CASE WHEN step->>0 = ANY(beneath) THEN jsonb_set(step, '{0}', to_jsonb(name)) ELSE step END ORDER BY place)
-        FROM jsonb_array_elements(value->'steps') WITH ORDINALITY AS s (step, place))))
-      FROM jsonb_each(next));
+    next := levada.with_heir(next, name, beneath);
   END IF;
   IF next <> was THEN
     UPDATE levada.trail SET cells = next, lsn = levada.present_lsn(), touched = now() WHERE id = row_id;
@@ -115,18 +143,29 @@ BEGIN
   END IF;
 END $$;
 
--- leads_to says whether only the named writes have taken a cell from the value that a device showed to the stored one.
-CREATE OR REPLACE FUNCTION levada.leads_to(row_name text, whose text, beneath text[], of_column text, shown int8, stored int8)
+-- leads_to says whether only the named writes have taken a cell from the value that a device showed to the stored one, or from
+-- the confirmed value that lay beneath them there.
+DROP FUNCTION IF EXISTS levada.leads_to(text, text, text[], text, int8, int8);
+CREATE OR REPLACE FUNCTION levada.leads_to(row_name text, whose text, beneath text[], of_column text, shown int8, stored int8,
+  confirmed int8 DEFAULT NULL)
 RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 DECLARE
-  steps CONSTANT jsonb := (SELECT cells->of_column->'steps' FROM levada.trail
-    WHERE id = levada.row_hash(row_name) AND owner = whose AND (cells->of_column->'value')::int8 = stored);
+  steps   jsonb;
+  heirs   jsonb;
+  named   jsonb := to_jsonb(beneath);
   guessed boolean := false;
 BEGIN
+  SELECT cells->of_column->'steps', cells->'' INTO steps, heirs FROM levada.trail
+  WHERE id = levada.row_hash(row_name || whose) AND (cells->of_column->'value')::int8 = stored;
+  FOR i IN REVERSE coalesce(jsonb_array_length(heirs), 0) - 1..0 LOOP
+    IF named ? (heirs->i->>0) THEN
+      named := named || (heirs->i->1);
+    END IF;
+  END LOOP;
   FOR i IN REVERSE coalesce(jsonb_array_length(steps), 0) - 1..0 LOOP
-    EXIT WHEN (steps->i->>0 = ANY(beneath)) IS NOT TRUE;
+    EXIT WHEN (named ? (steps->i->>0)) IS NOT TRUE;
     guessed := guessed OR steps->i->2 IS NOT NULL;
-    IF steps->i->>1 IS NULL OR NOT guessed AND (steps->i->>1)::int8 = shown THEN
+    IF steps->i->>1 IS NULL OR NOT guessed AND (steps->i->>1)::int8 = shown OR (steps->i->>1)::int8 = confirmed THEN
       RETURN true;
     END IF;
   END LOOP;
@@ -158,13 +197,14 @@ BEGIN
   RETURN EXISTS (SELECT FROM levada.unsaved WHERE id = what AND lsn > seen AND lsn <= levada.present_lsn());
 END $$;
 
--- pending_of_run returns the writes of one run on a row's trail, if a device at a version has yet to see the last of them.
-CREATE OR REPLACE FUNCTION levada.pending_of_run(row_name text, run text, seen bigint, contents bytea) RETURNS text[]
+-- pending_of_run returns the writes of some runs on a row's trail, if a device at a version has yet to see the last of them.
+DROP FUNCTION IF EXISTS levada.pending_of_run(text, text, bigint, bytea);
+CREATE OR REPLACE FUNCTION levada.pending_of_run(row_name text, whose text, runs text[], seen bigint, contents bytea) RETURNS text[]
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 BEGIN
   RETURN ARRAY(
-    SELECT name #>> '{}' FROM levada.trail, jsonb_path_query(cells, 'strict $.*.steps[*][0]') name
-    WHERE id = levada.row_hash(row_name) AND lsn > seen AND split_part(name #>> '{}', '.', 1) = run
+    SELECT name #>> '{}' FROM levada.trail, jsonb_path_query(cells - '', 'strict $.*.steps[*][0]') name
+    WHERE id = levada.row_hash(row_name || whose) AND lsn > seen AND split_part(name #>> '{}', '.', 1) = ANY(runs)
       AND NOT levada.unsaved_since(contents, 0));
 END $$;
 

@@ -16,7 +16,9 @@ import (
 // may read, so its verdict says no more than a query would. lab/conditionmodel tries the rule on every short history.
 type condition struct {
 	trace
-	contents string // names its write in levada.unsaved, if that is nameless
+	confirmed *operation // has the values of protocol.Op.Confirmed, if there are any
+	contents  string     // names its write in levada.unsaved, if that is nameless
+	follows   []string   // likewise
 }
 
 // addConditions adds the tests of a write's operations that have protocol.Op.Expect.
@@ -33,6 +35,9 @@ func (t *transaction) addConditions(w Write, size *expansion) *protocol.Error {
 	if isNameless(w) {
 		contents = noteOf(w.Owner, w.Ops)
 	}
+	if slices.ContainsFunc(w.Follows, func(run string) bool { return !protocol.IsName(run + ".1") }) {
+		return protocol.Errorf(protocol.BadWrite, `a write's "follows" must have the names of runs`)
+	}
 	for _, op := range w.Ops {
 		if op = types.Next(op); op.Expect == "" || guarded && op.IsGuard() {
 			continue
@@ -44,7 +49,7 @@ func (t *transaction) addConditions(w Write, size *expansion) *protocol.Error {
 			return rejection
 		}
 		t.enter(o)
-		c := &condition{trace{operation: o, maker: m, after: op.After}, contents}
+		c := &condition{trace{operation: o, maker: m, after: op.After}, t.policy.confirmedIn(op, o, size), contents, w.Follows}
 		if c.watched = slices.DeleteFunc(slices.Clone(o.columns), o.isKey); named && !o.inert {
 			t.traces = append(t.traces, &c.trace)
 		}
@@ -70,6 +75,30 @@ func (t *transaction) parseCondition(op protocol.Op, claims query.Values, size *
 	o.stored, o.fresh, o.relies, o.inert = permit.Permission{Before: nobody, After: nobody}, nobody, &t.grants, t.grants.Hopeful
 	o.read, o.readFixed = t.policy.rules.Read(o.table, claims), t.policy.rules.ReadColumns(o.table, o.columns, claims)
 	return o, o.checkKey()
+}
+
+// confirmedIn returns nil also for values that no longer fit their columns, since they can only let a condition pass.
+func (p *Policy) confirmedIn(op protocol.Op, of *operation, size *expansion) *operation {
+	if len(op.Confirmed) == 0 || of.inert {
+		return nil
+	}
+	op.Row = op.Confirmed
+	if o, rejection := p.parse(of.number, op, size); rejection == nil {
+		return o
+	}
+	return nil
+}
+
+// hashOfConfirmed returns SQL.
+func (c *condition) hashOfConfirmed(b *changeBuilder, column int) string {
+	if c.confirmed == nil || c.confirmed.lacks(column) {
+		return "NULL"
+	}
+	value := c.confirmed.values[slices.Index(c.confirmed.columns, column)]
+	if value == nil {
+		return hashOfNull
+	}
+	return b.hash(column, b.typed(column, b.arg(value)))
 }
 
 // mayBeLed reports whether a trail could explain a value that differs.
@@ -101,8 +130,8 @@ func (c *condition) check(b *changeBuilder) {
 			if names == "" {
 				owner, names = b.arg([]byte(c.owner)), c.presumed(b)
 			}
-			b.add(" AND NOT levada.leads_to(", b.rowName(), ", ", owner, ", ", names, ", ", b.arg([]byte(b.table.Columns[column].Name)),
-				", ", b.hash(column, b.value(column)), ", ", b.hash(column, b.row.column(column)), ")")
+			b.add(" AND NOT levada.leads_to(", b.rowName(), ", ", owner, ", ", names, ", ", b.arg([]byte(b.trailName(column))),
+				", ", b.hash(column, b.value(column)), ", ", b.hash(column, b.row.column(column)), ", ", c.hashOfConfirmed(b, column), ")")
 		}
 		b.add(" THEN ", b.refusal(protocol.Errorf(protocol.Changed,
 			"column %q of %s has changed since the device saw it", b.table.Columns[column].Name, b.table.Name)))

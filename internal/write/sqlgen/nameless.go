@@ -12,7 +12,8 @@ import (
 
 // A condition that installation 42's client has made or stored names no writes, and its own write has no protocol.Write.As.
 // Its basis says what it was made on. If one of its user's writes to the row has been rejected since, it may have been
-// made on that. And it was made on the earlier writes of its own run, unless it is a retry, which repeats a rejected write.
+// made on that. And it was made on the earlier writes of its own run and of protocol.Write.Follows, unless it is a retry, which
+// repeats a rejected write.
 
 func isNameless(w Write) bool { return w.As == "" && w.Key == "" && w.Basis != "" }
 
@@ -24,7 +25,7 @@ func noteOf(owner string, what any) string {
 
 // spelledRow names the operation's row. A condition spells a key as its replica does, and so like any other condition.
 func (o *operation) spelledRow() [][]byte {
-	name := [][]byte{[]byte(o.table.Name)}
+	name := [][]byte{strconv.AppendUint(nil, uint64(o.table.ID), 10)}
 	for i, column := range o.columns {
 		if o.isKey(column) {
 			name = append(name, o.values[i])
@@ -64,8 +65,8 @@ func (c *condition) mayBeOnUnsaved(b *changeBuilder) string {
 // presumed returns the SQL of the names that such a condition would have had.
 func (c *condition) presumed(b *changeBuilder) string {
 	run, _, _ := strings.Cut(c.name, ".")
-	return "levada.pending_of_run(" + b.rowName() + ", " + b.arg([]byte(run)) + ", " + c.seenArg(b) + ", " +
-		b.arg([]byte(c.contents)) + ")"
+	return "levada.pending_of_run(" + b.rowName() + ", " + b.arg([]byte(c.owner)) + ", " +
+		b.texts(append([]string{run}, c.follows...)) + ", " + c.seenArg(b) + ", " + b.arg([]byte(c.contents)) + ")"
 }
 
 func (c *condition) seenArg(b *changeBuilder) string {

@@ -41,9 +41,13 @@ func (b *rowBuilder) value(column int) string {
 		if b.generates(column) || slices.Contains(b.references, column) {
 			arg = b.realID(arg, column)
 		}
-		b.given[column] = "coalesce(" + arg + ", (NULL::" + b.name + ")." + b.columnName(column) + ")"
+		b.given[column] = b.typed(column, arg)
 	}
 	return b.given[column]
+}
+
+func (b *rowBuilder) typed(column int, arg string) string {
+	return "coalesce(" + arg + ", (NULL::" + b.name + ")." + b.columnName(column) + ")"
 }
 
 func (b *rowBuilder) columnName(column int) string { return quote(b.table.Columns[column].Name) }

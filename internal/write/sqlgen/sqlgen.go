@@ -214,7 +214,8 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 	if rejection := t.addConditions(w, &size); rejection != nil {
 		return rejection
 	}
-	for _, op := range w.Ops {
+	atStart := t.lookAhead(w)
+	for place, op := range w.Ops {
 		if op.Expect != "" {
 			types.Next(op)
 			continue
@@ -248,7 +249,7 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 			t.uses = append(t.uses, u)
 		}
 		if !o.inert {
-			t.follow(o, w)
+			t.follow(o, w, atStart[place])
 		}
 		t.statements, t.last = o.appendStatements(t.statements), o
 		labels.add(o)

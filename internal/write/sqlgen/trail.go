@@ -34,6 +34,7 @@ type trace struct {
 	after   []string // as in a condition
 	watched []int    // the columns
 	setting string   // that has the hashes which it found in those, if it looks
+	atStart string   // likewise for what its write found, if that has looked
 }
 
 // makerOf returns false for a write that no device shows as pending.
@@ -47,8 +48,33 @@ func makerOf(w Write) (maker, bool) {
 	return m, m.name != ""
 }
 
-// follow has an operation leave a trail.
-func (t *transaction) follow(o *operation, w Write) {
+// lookAhead notes how a write finds the rows that its later operations update, since the triggers of an earlier one may
+// change those. It returns the settings that have the notes, by the places of their operations.
+func (t *transaction) lookAhead(w Write) (settings map[int]string) {
+	if _, named := makerOf(w); !named || t.grants.Hopeful || len(w.Ops) < 2 {
+		return nil
+	}
+	var size expansion
+	types, settings := protocol.ValueTypes{}, map[int]string{}
+	for place, op := range w.Ops[:min(len(w.Ops), mostTraced)] {
+		if op = types.Next(op); place == 0 || op.Update+op.Upsert == "" {
+			continue
+		}
+		o, rejection := t.parseCondition(op, w.Claims, &size)
+		if rejection != nil || slices.ContainsFunc(o.spelledRow(), protocol.IsTemporaryID) {
+			continue
+		}
+		tr := trace{operation: o, watched: scalarsOf(o.table), setting: "'levada.first_" + strconv.Itoa(place) + "'"}
+		if len(tr.watched) > 0 {
+			t.enter(o)
+			t.statements, t.last, settings[place] = append(t.statements, o.statement(tr.noteAtStart)), o, tr.setting
+		}
+	}
+	return settings
+}
+
+// follow has an operation leave a trail. It takes the setting that lookAhead has for it, if any.
+func (t *transaction) follow(o *operation, w Write, atStart string) {
 	m, named := makerOf(w)
 	unknown := func(column int) bool { return o.lacks(column) && (!o.generates(column) || o.mute()) }
 	maySkip := t.grants.Compares && o.verb != update // and leave another's row under its key
@@ -56,22 +82,28 @@ func (t *transaction) follow(o *operation, w Write) {
 		return
 	}
 	given := *o
-	tr := &trace{operation: &given, maker: m}
+	tr := &trace{operation: &given, maker: m, atStart: atStart, watched: scalarsOf(o.table)}
 	if o.verb == insert {
 		given.giveDefaults()
+		tr.watched = slices.DeleteFunc(tr.watched, given.lacks)
 	} else {
 		tr.setting, o.trace = "'levada.found_"+strconv.Itoa(t.followed)+"'", tr
-	}
-	for column, c := range o.table.Columns {
-		if c.Name != "" && !o.isKey(column) && isScalar(&c.Type) && (o.verb != insert || !given.lacks(column)) {
-			tr.watched = append(tr.watched, column)
-		}
 	}
 	if len(tr.watched) == 0 {
 		o.trace = nil
 		return
 	}
 	t.traces, t.followed = append(t.traces, tr), t.followed+1
+}
+
+// scalarsOf leaves out the key.
+func scalarsOf(t *row.Table) (columns []int) {
+	for column, c := range t.Columns {
+		if c.Name != "" && !slices.Contains(t.Key, column) && isScalar(&c.Type) {
+			columns = append(columns, column)
+		}
+	}
+	return columns
 }
 
 func isScalar(t *row.Type) bool {
@@ -100,16 +132,23 @@ func (b *rowBuilder) hash(column int, value string) string {
 	return "levada.value_hash(" + textOf(value) + ")"
 }
 
+const hashOfNull = "levada.value_hash(NULL)"
+
 func (b *rowBuilder) hashOfGiven(column int) string {
 	if b.values[slices.Index(b.columns, column)] == nil { // which the column's domain may refuse
-		return "levada.value_hash(NULL)"
+		return hashOfNull
 	}
 	return b.hash(column, b.value(column))
 }
 
+// trailName outlasts a rename, as does that of a row.
+func (o *operation) trailName(column int) string {
+	return strconv.Itoa(int(o.table.Columns[column].ID))
+}
+
 // rowName returns the SQL of a name for the row r.
 func (b *rowBuilder) rowName() string {
-	parts := []string{literal([]byte(b.name)) + "::text"}
+	parts := []string{"'" + strconv.Itoa(int(b.table.ID)) + "'::text"}
 	for _, key := range b.table.Key {
 		parts = append(parts, textOf(b.row.column(key)))
 	}
@@ -141,10 +180,25 @@ func (tr *trace) addStored(b *changeBuilder) {
 // noteFound follows the operation's check, which has locked the row.
 func (tr *trace) noteFound(b *changeBuilder) {
 	b.partial = true
-	b.add("SELECT NULL, pg_catalog.set_config(", tr.setting, ", coalesce((SELECT ")
+	b.add("SELECT NULL, pg_catalog.set_config(", tr.setting, ", coalesce(")
+	if tr.atStart != "" {
+		noted := "pg_catalog.current_setting(" + tr.atStart + ")"
+		b.add("CASE WHEN ", noted, builtin("<>"), "'' THEN ", noted, "::int8[] END, ")
+	}
+	b.add("(SELECT ")
 	tr.addStored(b)
 	b.fromRow()
 	b.add("), '{}')::text, true)")
+}
+
+// noteAtStart locks the row, so that only the write can change it from here on. As for a condition, the user must be able to read it.
+func (tr *trace) noteAtStart(b *changeBuilder) {
+	b.add("SELECT NULL, pg_catalog.set_config(", tr.setting, ", coalesce((SELECT ")
+	tr.addStored(b)
+	b.fromRow()
+	b.add(" AND ")
+	b.cond(b.read, b.row)
+	b.add(" FOR NO KEY UPDATE)::text, ''), true)")
 }
 
 // leave follows the write's deferred triggers.
@@ -152,7 +206,7 @@ func (tr *trace) leave(b *changeBuilder) {
 	b.inline = b.relies.AtCommit
 	names := make([]string, len(tr.watched))
 	for i, column := range tr.watched {
-		names[i] = b.table.Columns[column].Name
+		names[i] = b.trailName(column)
 	}
 	b.add("SELECT NULL, levada.leave_trail(", b.rowName(), ", ", b.arg([]byte(tr.owner)), ", ", b.arg([]byte(tr.name)), ", ",
 		b.texts(tr.after), ", ", b.arg(strconv.AppendUint(nil, tr.seen, 10)), ", ",

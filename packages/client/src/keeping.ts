@@ -1,6 +1,8 @@
 /** The app's face on the list of held and rejected writes. */
 import { LevadaError, type KeptWrite, type Outcome, type Problem, type Write } from "./api.ts";
+import { reversed, sqlWrite } from "./query/names.ts";
 import { notKept } from "./storage/kept.ts";
+import { named } from "./storage/nameless.ts";
 import type { Group } from "./tabs/group.ts";
 import { placeOf, type Listed } from "./view/kept.ts";
 import type { PendingWrite } from "./view/screen.ts";
@@ -48,8 +50,9 @@ export function retry(group: Group, kept: Listed, anyway?: boolean): Write {
   };
   const otherName = anyway === true && screen.nameWrite();
   const again = (body: WriteBody) => retried(otherName ? unconditional(body, otherName) : body, kept, fresh);
-  const json = JSON.stringify(again(JSON.parse(kept.json)));
-  screen.add({ json, body: again(kept.body), seenAt: new Date(), promises, takes: kept.number });
+  const stored = again(named(JSON.parse(kept.json)));
+  const [json, body] = [JSON.stringify(stored), sqlWrite(reversed(group.config.schema), stored)];
+  screen.add({ json, body, seenAt: new Date(), promises, takes: kept.number });
   group.wake();
   return write;
 }

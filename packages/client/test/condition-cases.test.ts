@@ -2,6 +2,7 @@
 import { readFileSync } from "node:fs";
 import { DatabaseSync } from "@photostructure/sqlite";
 import { expect, onTestFinished, test, vi } from "vitest";
+import { ref } from "vue";
 import { WebSocket } from "ws";
 import type { KeptWrite, StorageDatabase, StorageDriver, Write } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
@@ -21,9 +22,17 @@ const start = () =>
 
 const codeOf = (write: Write) => write.outcome.then((outcome) => ("code" in outcome ? outcome.code : outcome.status));
 
-test("the shared cases", async () => {
+/** The ways in which a form may keep its row. */
+const holds: Record<string, (row: object) => object> = {
+  "the row": (row) => row,
+  "a proxy": (row) => ref(row).value,
+  "a spread": (row) => ({ ...row }),
+  "its JSON": (row) => JSON.parse(JSON.stringify(row)),
+};
+
+test.for(Object.keys(holds))("the shared cases, where a form keeps %s", async (hold) => {
   const { rig, q, connect } = await start();
-  for (const text of cases) {
+  for (const text of cases.filter((text) => hold === "the row" || text.includes("\nform "))) {
     const [title, ...steps] = text.trim().split("\n");
     const table = title!.split(":")[0]!;
     await rig.saved(`DELETE FROM ${table}; INSERT INTO ${table} VALUES (1)`);
@@ -51,7 +60,7 @@ test("the shared cases", async () => {
         const failed = [...writes.keys()].filter((name) => names.includes(name) && !got.includes(`${name}=saved`));
         failed.forEach((name, i) => kept.set(name, client.keptWrites.at(i - failed.length)));
       } else if (verb === "retry") writes.set(name, kept.get(name)!.retry({ anyway: words[1] === "anyway" }));
-      else if (verb === "form") forms.set(name, rows.current.data[0]);
+      else if (verb === "form") forms.set(name, holds[hold]!(rows.current.data[0]));
       else if (verb === "sql") await rig.saved(rest);
       else if (verb === "sync") await client.catchUp();
       else if (verb === "has") expect(await rig.saved(`SELECT (${rest})::text FROM ${table}`), title).toEqual(["true"]);
@@ -91,12 +100,12 @@ test.for(["plain", "raised", "deferred"])("in %s, no edit replaces one that its 
       const [at, choice] = [draw(clients.length), draw(12)];
       const [client, shown] = [clients[at], lists[at].current.data[0]];
       if (choice < 6) {
-        const seen = choice === 0 && !alone ? forms[at] : undefined;
+        const seen = choice < 2 && !alone ? forms[at] : choice === 2 ? { ...shown } : undefined;
         const [{ body, version }, word] = [seen ?? shown, `(${step})`];
         const change = { id: "1", body: body + word, ...(table === "plain" && { version: version + 1 }) };
         tries.push([word, client.update(table, change, { ifUnchanged: ["version"], seen })]);
       } else if (choice === 6) client.update(table, { id: "1", status: `s${step}` });
-      else if (choice === 7) forms[at] = shown;
+      else if (choice === 7) forms[at] = Object.values(holds)[step % 4]!(shown);
       else if (choice === 8) client.setOffline(draw(3) === 0);
       else if (choice === 9) {
         const kept = client.keptWrites[draw(client.keptWrites.length || 1)];
@@ -113,7 +122,7 @@ test.for(["plain", "raised", "deferred"])("in %s, no edit replaces one that its 
   }
 });
 
-test("each edit of a chain names one write, and a copy of a row names none that could excuse a change", async () => {
+test("each edit of a chain names one write, and an earlier copy of its row names none that could excuse a change", async () => {
   const { rig, q, connect } = await start();
   await rig.sql("INSERT INTO raised VALUES (1); INSERT INTO plain VALUES (1)");
   await rig.caughtUp();

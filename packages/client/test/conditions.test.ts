@@ -1,8 +1,8 @@
 /** `ifUnchanged` and `isPending`, against a real node. */
 import { expect, test } from "vitest";
-import { ref } from "vue";
 import { startAttachments } from "../src/attachments.ts";
-import { saveFormOnRejectedEdit } from "./form.ts";
+import type { KeptWrite } from "../src/index.ts";
+import { newPhone } from "./memos.ts";
 import { startWorld } from "./world.ts";
 
 const sql = `CREATE EXTENSION citext;
@@ -22,6 +22,9 @@ async function start(mutators: object = {}) {
 
 const codes = async (writes: { outcome: Promise<{ status: string; code?: string }> }[]) =>
   (await Promise.all(writes.map(({ outcome }) => outcome))).map(({ status, code }) => code ?? status);
+
+const bump = `CREATE FUNCTION bump() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.version = OLD.version + 1; RETURN NEW; END';
+  CREATE TRIGGER bump BEFORE UPDATE ON doc FOR EACH ROW EXECUTE FUNCTION bump()`;
 
 const onStatus = { ifUnchanged: ["status"] };
 
@@ -105,8 +108,7 @@ test("a mutator's rows are pending, and a condition that is made in the same tur
 test("an edit on top of one that is about to be rejected is rejected too, whatever version has come meanwhile", async () => {
   const { rig, q, connect } = await startWorld(
     `CREATE TABLE doc (id int PRIMARY KEY, body text, file text, version int NOT NULL DEFAULT 0);
-    CREATE FUNCTION bump() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.version = OLD.version + 1; RETURN NEW; END';
-    CREATE TRIGGER bump BEFORE UPDATE ON doc FOR EACH ROW EXECUTE FUNCTION bump();
+    ${bump};
     INSERT INTO doc VALUES (1), (2)`,
     ["doc"],
   );
@@ -126,6 +128,88 @@ test("an edit on top of one that is about to be rejected is rejected too, whatev
   expect(await codes([edit(1, { body: "seen" })])).toEqual(["saved"]);
 });
 
-test("a form's row still knows its pending writes inside Vue's proxy", async () => {
-  expect(await saveFormOnRejectedEdit((row) => ref(row).value)).toEqual({ code: "changed", body: "theirs" });
+const docs = "CREATE TABLE doc (id int PRIMARY KEY, body text, version int); INSERT INTO doc VALUES (1, '', 1)";
+const onVersion = { ifUnchanged: ["version"] };
+
+test.for<[string, (row: any) => object, boolean]>([
+  ["a copy that it has edited", (row) => ({ ...row, body: "mine, and more" }), false],
+  ["only the version", ({ id, version }) => ({ id, version }), false],
+  ["a copy from before a restart", structuredClone, true],
+  ["only the version from before a restart", ({ id, version }) => ({ id, version }), true],
+])("a form that has %s does not replace a change that it never showed", async ([, hold, restarts]) => {
+  const { rig, q, connect } = await startWorld(docs, ["doc"]);
+  const phone = newPhone();
+  let client = connect({ storage: phone.storage() });
+  await client.preload(q.doc).complete;
+  client.setOffline(true);
+  await client.update("doc", { id: 1, body: "mine", version: 2 }, onVersion).queued;
+  const seen = hold((await client.fetch(q.doc))[0]);
+  await rig.sql("UPDATE doc SET body = 'theirs', version = 2");
+  client.setOffline(false);
+  await client.catchUp();
+  if (restarts) {
+    await client.close();
+    client = connect({ storage: phone.storage() });
+    await client.preload(q.doc).complete;
+  } else await client.keptWrites[0].discard();
+  const save = (seen: object) => client.update("doc", { id: 1, body: "more", version: 3 }, { ...onVersion, seen });
+  expect(await codes([save(seen)])).toEqual(["changed"]);
+  expect(await codes([save({ ...(await client.fetch(q.doc))[0] })])).toEqual(["saved"]);
+});
+
+test("a part of a row counts as seen beside a rejected write that hid nothing", async () => {
+  const { q, connect } = await startWorld(`${docs}; ALTER TABLE doc ADD CHECK (body <> 'bad')`, ["doc"]);
+  const client = connect();
+  await client.preload(q.doc).complete;
+  const options = { ...onVersion, seen: { id: 1, version: 1 } };
+  expect(await codes([client.update("doc", { id: 1, body: "bad", version: 2 }, options)])).toEqual(["constraint"]);
+  expect(await codes([client.update("doc", { id: 1, body: "good", version: 2 }, options)])).toEqual(["saved"]);
+});
+
+/** Leaves a phone's writes as format 2 had them. */
+function forgetNames({ db }: ReturnType<typeof newPhone>): void {
+  db.exec(`DELETE FROM levada WHERE key = 'named';
+    UPDATE levada SET value = json_quote(json_remove(value ->> '$', '$.as', '$.ops[1].after') || '')
+    WHERE store = 'writes' AND json_type(value) = 'text';
+    UPDATE levada SET value = json_set(value, '$.json', json_remove(value ->> 'json', '$.as', '$.ops[1].after') || '')
+    WHERE store = 'writes' AND value ->> 'json' IS NOT NULL`);
+}
+
+test.for(["queued", "kept"])(
+  "the retry of an edit that format 2 had %s waits for the one beneath it",
+  async (state) => {
+    const { rig, q, connect } = await startWorld(docs, ["doc"]);
+    const phone = newPhone();
+    const old = connect({ storage: phone.storage() });
+    await old.preload(q.doc).complete;
+    old.setOffline(true);
+    for (const version of [2, 3]) await old.update("doc", { id: 1, body: "mine", version }, onVersion).queued;
+    await rig.sql("UPDATE doc SET body = 'theirs', version = 2");
+    old.setOffline(state === "queued");
+    if (state === "kept") await old.catchUp();
+    await old.close();
+    forgetNames(phone);
+
+    const client = connect({ storage: phone.storage() });
+    await client.catchUp();
+    expect(await codes(client.keptWrites.map((kept: KeptWrite) => kept.retry()))).toEqual(["changed", "changed"]);
+    await rig.sql("UPDATE doc SET version = 1");
+    expect(await codes(client.keptWrites.map((kept: KeptWrite) => kept.retry()))).toEqual(["saved", "saved"]);
+  },
+);
+
+test("a chain that format 2 has stored outlasts a restart between its edits", async () => {
+  const { rig, q, connect } = await startWorld(`${docs}; ${bump}`, ["doc"]);
+  const phone = newPhone();
+  for (const body of ["first", "second"]) {
+    const old = connect({ storage: phone.storage() });
+    if (body === "first") await old.preload(q.doc).complete;
+    old.setOffline(true);
+    await old.loaded;
+    await old.update("doc", { id: 1, body }, onVersion).queued;
+    await old.close();
+  }
+  forgetNames(phone);
+  await connect({ storage: phone.storage() }).catchUp();
+  expect(await rig.saved("SELECT body || version FROM doc")).toEqual(["second3"]);
 });

@@ -125,6 +125,7 @@ export function sqlWrite<Body extends { readonly ops?: readonly Op[] }>(schema: 
     return {
       ...mapValues<unknown, unknown>(op, renamed),
       row: mapKeys(op.row, (name) => sqlColumn(schema, table, name)),
+      ...(op.confirmed && { confirmed: mapKeys(op.confirmed, (name) => sqlColumn(schema, table, name)) }),
       ...(op.serial && { serial: sqlColumn(schema, table, op.serial) }),
       ...(op.types && { types: mapKeys(op.types, (name) => sqlColumn(schema, table, name)) }),
       ...(op.same && { same: op.same.map((name) => sqlColumn(schema, table, name)) }),

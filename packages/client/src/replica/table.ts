@@ -119,6 +119,9 @@ export interface Beneath {
   /** The row's list before this write was laid, in the replica's round with this number. */
   readonly prior?: Beneath | undefined;
   readonly round?: number;
+  /** The first write's name, and the row beneath it. */
+  readonly lowest?: string;
+  readonly confirmed?: Row | undefined;
 }
 
 /** A function under a symbol passes through the proxies of Vue and the like, and stays out of comparisons. */

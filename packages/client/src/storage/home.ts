@@ -2,12 +2,14 @@
  * Where a tab keeps its group, and what it does when the device fails. A queue has one home: a write that is on the
  * device is sent and settled only through the device, and a tab in memory sends none of those and none ahead of them.
  */
+import type { Schema } from "../query/schema.ts";
 import { cleared, isFull, newDevice, type Device } from "./device.ts";
 import { drain, type Unkept } from "./drain.ts";
 import type { StorageDriver, StorageTransaction } from "./driver.ts";
 import { FILES } from "./files.ts";
 import { dropKept, isHeld } from "./kept.ts";
 import { dropRows, purge } from "./log.ts";
+import { mayHaveNameless, noteNameless } from "./nameless.ts";
 import { dropReserve, markTold, readPreview, readQueue, readState, takeReserve } from "./records.ts";
 import { hasShelved, queueShelved } from "./shelf.ts";
 import {
@@ -152,9 +154,18 @@ export function newHome(
     }
   }
 
+  async function upgrade(schema: Schema): Promise<void> {
+    const [files, nameless] = await device!.run("read", (tx) =>
+      Promise.all([tx.get("meta", FILES), mayHaveNameless(tx)]),
+    );
+    if (hasShelved(files)) await emptyShelf();
+    if (!nameless && !hasShelved(files)) return;
+    // A device that cannot write is tried again at the next start, and meanwhile sends its queue.
+    await device!.run("durable write", (tx) => noteNameless(tx, schema, driver!.sharedByTabs)).catch(() => {});
+  }
+
   /** No write may pass those that format 2 has shelved. Rows can be synced again, so they make way for them. */
   async function emptyShelf(): Promise<void> {
-    if (!hasShelved(await device!.run("read", (tx) => tx.get("meta", FILES)))) return;
     note(true);
     await device!.run("durable write", queueShelved).catch(async (error) => {
       if (!isFull(error)) throw error;
@@ -181,13 +192,13 @@ export function newHome(
     exchange,
 
     /** After a logout it stays in memory, since the database may be one that was made after the wipe. */
-    async open(wiped: () => void): Promise<void> {
+    async open(schema: Schema, wiped: () => void): Promise<void> {
       const opened = newDevice(driver!, name, wiped);
       if (!loggedOut) await opened.open();
       if (loggedOut) return opened.close();
       device = opened;
       if (evicted) home.evict();
-      await emptyShelf();
+      await upgrade(schema);
       home.where = "device";
     },
 

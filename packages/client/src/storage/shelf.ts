@@ -3,6 +3,7 @@
  * moves those writes into the queue, in one transaction, before it reads anything else.
  */
 import { attempt } from "../attempt.ts";
+import { launchOf } from "../sync/launches.ts";
 import type { WriteBody } from "../write/guess.ts";
 import { newLaunch } from "../write/launch.ts";
 import type { StorageTransaction } from "./driver.ts";
@@ -17,7 +18,7 @@ interface Shelf extends FileList {
 
 export const hasShelved = (record: unknown): record is Shelf => Object(record).writes?.length > 0;
 
-const bodyOf = (record: unknown): WriteBody => attempt(() => JSON.parse(record as string)) ?? {};
+export const bodyOf = (record: unknown): WriteBody => attempt(() => JSON.parse(record as string)) ?? {};
 
 function madeAfter({ name = "" }: WriteBody, { name: other = "" }: WriteBody): boolean {
   const [[launch, count], [otherLaunch, otherCount]] = [name.split("."), other.split(".")];
@@ -61,7 +62,8 @@ export async function queueShelved(tx: StorageTransaction): Promise<void> {
     const body = bodyOf(json);
     const later = bodies.findIndex((other) => madeAfter(other, body));
     moveUpTo(later < 0 ? movable.length : later);
-    const fields = { name: launch.name(), traced: true, files: files.filter((key) => listed.has(key)) };
+    const follows = body.name ? [launchOf(body.name)] : undefined;
+    const fields = { name: launch.name(), traced: true, follows, files: files.filter((key) => listed.has(key)) };
     tx.put("writes", ++last, JSON.stringify({ ...body, ...fields, again: body.again ?? { origin: id } }));
   }
   moveUpTo(movable.length);

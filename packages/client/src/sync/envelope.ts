@@ -41,6 +41,8 @@ export function messageOf(head: Head, json: string, blocks: ReturnType<typeof bl
     again: _again,
     files: _files,
     place: _place,
+    retryOps: _retryOps,
+    follows,
     rendered,
     ...contents
   }: WriteBody = JSON.parse(json);
@@ -55,12 +57,12 @@ export function messageOf(head: Head, json: string, blocks: ReturnType<typeof bl
   const bases = all.length > 0 ? all : undefined;
   const body = blocks.used.every((block) => ids[block]) && withRealIds(text, ids);
   if (body) {
-    const message = `${plainMessage(head, { bases }).slice(0, -1)},${body.slice(1)}`;
+    const message = `${plainMessage(head, { bases, follows }).slice(0, -1)},${body.slice(1)}`;
     return ifFits(message) || plainMessage(head, standIn(TOO_LARGE));
   }
   // Postgres may know ids that this device had no room for. If it does not, the stand-in runs.
   const lacks = blocks.used.map(blockName).filter((name) => !contents.uses?.includes(name));
-  const asking = plainMessage(head, { bases, lacks, ...standIn(LACKS_ID) }).slice(0, -1);
+  const asking = plainMessage(head, { bases, follows, lacks, ...standIn(LACKS_ID) }).slice(0, -1);
   return (
     ifFits(`${asking},"unresolved":${withRealIds(text, ids, true)}}`) ||
     plainMessage(head, { bases, ...standIn(LACKS_ID) })

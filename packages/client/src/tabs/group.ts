@@ -115,7 +115,7 @@ export function joinGroup(config: GroupConfig): Group {
       if (lockless) throw new Error("Web Locks are missing; they need HTTPS or localhost");
       if (turn) await turn;
       if (lead.stopped && !screen.pending[0]) return; // it closed as it waited, and would only hold up the next
-      await home.open(hearLogout);
+      await home.open(config.schema, hearLogout);
       if (home.where !== "device") return;
       await Promise.all([
         home

@@ -18,6 +18,7 @@ import { guessedTable, type GuessedRow } from "../write/labels.ts";
 import { newLaunch } from "../write/launch.ts";
 import { Replica } from "../replica/replica.ts";
 import { newKeptWrites } from "./kept.ts";
+import { newSettledWrites } from "../write/copies.ts";
 import { newWrittenRows } from "./written.ts";
 import { notKept, type Failure } from "../storage/kept.ts";
 import { newWatches, type Shown, type Watches } from "./watches.ts";
@@ -91,6 +92,7 @@ export class Screen {
   readonly files = newFiles();
   readonly kept = newKeptWrites();
   readonly written = newWrittenRows();
+  readonly settled = newSettledWrites();
   ended = false;
   readonly #app: App;
   /** How the rows' layout fits the app. */
@@ -255,6 +257,7 @@ export class Screen {
       if (outcome) {
         write.promises?.queued(false); // unless it was stored
         this.#outcomes.push([write, outcome]);
+        this.settled.add(write, outcome.status === "saved");
       }
       return !outcome;
     });
@@ -268,6 +271,7 @@ export class Screen {
     this.#failureListeners.clear();
     if (wipe) this.#empty();
     if (wipe) this.kept.clear();
+    this.settled.clear();
     this.status.set({ connection: "stopped", error: reason, progress: undefined });
     this.show();
   }

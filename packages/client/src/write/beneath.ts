@@ -38,12 +38,29 @@ export function namesIn(list: Beneath | undefined): string[] {
 }
 
 /** A write that an earlier release has stored goes by the origin with which it is sent. */
-const nameOf = ({ as, again, traced, name }: Body) => as ?? again?.origin ?? (traced ? name : undefined);
+export const nameOf = ({ as, again, traced, name }: Body) => as ?? again?.origin ?? (traced ? name : undefined);
+
+/** A row as a write left it, with the confirmed one that lay beneath the pending writes. */
+export interface Showing {
+  readonly table: Table;
+  readonly id: Sortable;
+  readonly row: Row | undefined;
+  readonly confirmed: Row | undefined;
+  /** The name of the first of those writes. */
+  readonly lowest: string;
+}
+
+/** What a write showed when it was first laid, and when it last was. */
+export interface Shows {
+  firstShown?: readonly Showing[];
+  lastShown?: readonly Showing[];
+}
 
 /** Follows a write's guess, which began at a mark. */
-export function noteLaid(replica: Replica, mark: number, body: Body): void {
+export function noteLaid(replica: Replica, mark: number, body: Body, write: Shows): void {
   const name = nameOf(body);
   if (!name) return;
+  const shown: Showing[] = [];
   const named = body.ops?.some((op) => op.after) ? namedByRow(replica, body.ops) : undefined;
   for (const [table, id] of replica.guessesSince(mark)) {
     const [prior, row] = [table.pending.get(id), table.rows.get(id)];
@@ -51,17 +68,21 @@ export function noteLaid(replica: Replica, mark: number, body: Body): void {
     const covered = named?.get(`${table.layout.name} ${id}`);
     const uncovered = covered && namesIn(prior).filter((other) => !covered.has(other));
     const rest = uncovered ? uncovered.reduce<Beneath | undefined>((rest, name) => ({ name, rest }), undefined) : prior;
-    const list = { name, rest, prior, round: replica.round };
+    const [confirmed, lowest] = [table.beneath.get(id), prior?.lowest ?? name];
+    const list = { name, rest, prior, round: replica.round, confirmed, lowest };
     table.pending.set(id, list);
     if (row) beneathRow.set(row, list);
+    shown.push({ table, id, row, confirmed, lowest });
   }
+  if (shown[0]) [write.firstShown, write.lastShown] = [write.firstShown ?? shown, shown];
 }
 
 function namedByRow(replica: Replica, ops: readonly Op[]): Map<string, Set<string>> {
   const named = new Map<string, Set<string>>();
   for (const { expect, row, after } of ops) {
     const id = after && attempt(() => replica.table(expect!).idIn(row));
-    if (id !== undefined) named.set(`${expect} ${id}`, new Set(after));
+    const key = `${expect} ${id}`;
+    if (id !== undefined) named.set(key, new Set([...(named.get(key) ?? []), ...after!]));
   }
   return named;
 }

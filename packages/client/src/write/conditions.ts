@@ -1,14 +1,18 @@
 /** Turns `ifUnchanged` into the operation that says what the device saw. Only Postgres tests that. */
 import { LevadaError } from "../api.ts";
 import { attempt } from "../attempt.ts";
-import { fieldOf, withFields } from "../query/ast.ts";
-import type { Schema } from "../query/schema.ts";
-import { sourceOf, type Row, type Table } from "../replica/table.ts";
+import { fieldOf, own, withFields } from "../query/ast.ts";
+import type { Json, Schema } from "../query/schema.ts";
+import type { Sortable } from "../replica/decode.ts";
+import { sourceOf, type Beneath, type Row, type Table } from "../replica/table.ts";
 import type { Screen } from "../view/screen.ts";
-import { beneathRow, namesIn, shownIds } from "./beneath.ts";
+import { beneathRow, nameOf, namesIn, shownIds, type Showing } from "./beneath.ts";
+import { isSuspect, proven, provesShown, suspects, type Copied, type Spelled } from "./copies.ts";
+import { fitted } from "./fitted.ts";
 import { operation, type WriteBody } from "./guess.ts";
 import type { WriteConditions } from "./mutators.ts";
 import { tableOf, type Op } from "./op.ts";
+import { converted } from "./types.ts";
 
 /** What the app has asked of one row. */
 export interface Condition {
@@ -29,6 +33,9 @@ export function conditionIn(options: unknown, op: Op): Condition | undefined {
 
 const notSeen = (why: string) => new LevadaError({ code: "not_seen", message: `ifUnchanged: ${why}` });
 
+/** A trail has no longer text, unless that was in a condition. */
+const LONGEST_CONFIRMED = 2 * 256;
+
 /** A pending row has the constant defaults that it was left to. */
 function valuesOf(table: Table, row: Row, columns: readonly string[]): object {
   const places = columns.map((column) => table.column(column));
@@ -37,49 +44,117 @@ function valuesOf(table: Table, row: Row, columns: readonly string[]): object {
   return table.pick(table.parse(row.bytes, row.absent), places);
 }
 
-/** `laying` is set for a write whose turn has come in a replay. Any other is made on what the app was last shown. */
-function expectations(schema: Schema, screen: Screen, { op, columns, seen }: Condition, laying: boolean): Op[] {
+/** The row that a condition is on. */
+function subjectOf(schema: Schema, screen: Screen, { op, columns, seen }: Condition) {
   const [name, { replica }] = [tableOf(op), screen];
   const table = replica.find(name);
   const idsOf = (key: object) => (table ? shownIds(table, key, screen.state.ids) : []);
   const ids = idsOf(op.row);
-  const isTheRow = (other: object) => idsOf(other).some((id) => ids.includes(id));
-  const hasColumns = (other: object) => columns.every((column) => fieldOf(other, column) !== undefined);
   const key = table?.layout.key.map((at) => table.layout.columns[at]!.name) ?? [];
   const ofKey = <V>(fields: Readonly<Record<string, V>> = {}) =>
     Object.entries(fields).filter(([f]) => key.includes(f));
 
-  function expect(values: object, after: string[] = [], compared = columns): Op {
+  function literals(values: object, compared: readonly string[]): Op {
     const fields = compared.map((column): [string, unknown] => [column, fieldOf(values, column)]);
     const lacking = fields.find(([, value]) => value === undefined);
     if (lacking)
       throw notSeen(`${name}.${lacking[0]} is hidden, or ${seen ? "not in seen" : "no open query selects it"}`);
-    const { row, types } = operation(schema, replica, "expect", name, values, fields);
-    const withKey = { row: withFields(row, ofKey(op.row)), types: withFields(types!, ofKey(op.types)) };
-    return { expect: name, ...withKey, ...(after.length > 0 && { after }) };
+    return operation(schema, replica, "expect", name, values, fields);
   }
 
-  const rendered = !seen && screen.page.rowsOf(name).find((other) => isTheRow(other) && hasColumns(other));
-  if (rendered) return [expect(rendered)];
+  function confirmedOf({ row, types }: Op, of: Table, beneath: Row): Op["confirmed"] {
+    const other = columns.flatMap((column): [string, Json][] => {
+      const was = attempt(() => literals(valuesOf(of, beneath, [column]), [column]));
+      const text = was && was.types![column] === types![column] && JSON.stringify(was.row[column]);
+      return text && text.length <= LONGEST_CONFIRMED && text !== JSON.stringify(row[column])
+        ? [[column, was.row[column]!]]
+        : [];
+    });
+    return other[0] && Object.fromEntries(other);
+  }
+
+  /** `beneath` is the confirmed row under the writes in `after`. */
+  function expect(values: object, after: string[] = [], beneath?: Under, compared = columns): Op {
+    const shown = literals(values, compared);
+    const confirmed = after[0] && beneath?.confirmed && confirmedOf(shown, beneath.table, beneath.confirmed);
+    const withKey = { row: withFields(shown.row, ofKey(op.row)), types: withFields(shown.types!, ofKey(op.types)) };
+    return { expect: name, ...withKey, ...(after[0] && { after }), ...(confirmed && { confirmed }) };
+  }
+
   const id = ids.find((id) => table!.rows.has(id));
   const row = id === undefined ? undefined : table!.rows.get(id);
-  const pending = () => namesIn(laying ? table!.pending.get(id!) : screen.written.beneath(name, id!));
+  const isTheRow = (other: object) => idsOf(other).some((id) => ids.includes(id));
+  return { name, table, ids, id, row, idsOf, isTheRow, literals, expect };
+}
+
+type Under = Pick<Showing, "table" | "confirmed">;
+type Subject = ReturnType<typeof subjectOf>;
+
+/** Spells the values outside the key as the replica would store them. */
+function spellingOf(table: Table, { literals }: Subject) {
+  const columns = table.layout.columns.filter(({ name }, at) => name && !table.layout.key.includes(at));
+  const spellOps = (ops: readonly Op[]): Spelled =>
+    new Map(
+      ops.flatMap(({ row, types }) =>
+        columns
+          .filter(({ name }) => Object.hasOwn(row, name))
+          .map((c) => [c.name, attempt(() => fitted(c, converted(c.type, own(types, c.name), row[c.name]!)))]),
+      ),
+    );
+  const spell = (values: object) =>
+    spellOps(columns.flatMap(({ name }) => attempt(() => literals(values, [name])) ?? []));
+  return { spell, spellOps };
+}
+
+const spelledRows = new WeakMap<Row, Spelled>();
+
+/** A copy has only values, by which copies.ts tells the writes that it showed. `list` is that of the row as it is now. */
+function onCopy(screen: Screen, subject: Subject, { columns, seen }: Condition, list: Beneath | undefined): Op[] {
+  const { name, table, ids, id, row, expect, isTheRow } = subject;
+  if (!table) return [expect(seen!)];
+  const { spell, spellOps } = spellingOf(table, subject);
+  function spellRow(of: Table, row: Row | undefined): Spelled {
+    if (row && !spelledRows.has(row)) spelledRows.set(row, spell(of.pick(row)));
+    return spelledRows.get(row!) ?? new Map();
+  }
+  const isOfRow = (of: Table, id: Sortable) => of.layout.name === name && ids.includes(id);
+  const of: Copied = { copy: spell(seen!), columns, spell: spellRow, isOfRow, now: spellRow(table, row) };
+  const isCurrent = row && provesShown(of, of.now, spellRow(table, screen.replica.confirmedIn(table)(id!)));
+  const lowest = list && screen.pending.find(({ body }) => nameOf(body) === list.lowest);
+  const shown = isCurrent
+    ? { names: namesIn(list), origin: lowest?.firstShown?.find((one) => isOfRow(one.table, one.id)) }
+    : proven(of, screen.settled.all, screen.pending);
+  const kept = screen.kept.all().flatMap(({ body }) => {
+    const ops = body.ops?.filter((op) => tableOf(op) === name && isTheRow(op.row)) ?? [];
+    const [given, expected] = [false, true].map((expects) => spellOps(ops.filter((op) => !!op.expect === expects)));
+    return (ops[0] && isSuspect(of, given!, expected!) && nameOf(body)) || [];
+  });
+  const after = new Set([...suspects(of, screen.settled.failed, isCurrent ? [] : screen.pending), ...kept]);
+  const values = expect(seen!, shown?.names, shown?.origin);
+  return after.size > 0 ? [values, expect(seen!, [...after], undefined, [])] : [values];
+}
+
+/** `laying` is set for a write whose turn has come in a replay. Any other is made on what the app was last shown. */
+function expectations(schema: Schema, screen: Screen, condition: Condition, laying: boolean): Op[] {
+  const { columns, seen } = condition;
+  const subject = subjectOf(schema, screen, condition);
+  const { name, table, id, row, idsOf, isTheRow, expect } = subject;
+  const hasColumns = (other: object) => columns.every((column) => fieldOf(other, column) !== undefined);
+  const rendered = !seen && screen.page.rowsOf(name).find((other) => isTheRow(other) && hasColumns(other));
+  if (rendered) return [expect(rendered)];
   if (seen && idsOf(seen)[0] !== undefined && !isTheRow(seen))
     throw new TypeError("seen must be the row that is written");
+  const pending = row && (laying ? table!.pending.get(id!) : screen.written.beneath(name, id!));
+  const onRow = (table: Table, row: Row, list: Beneath | undefined) => [
+    expect(valuesOf(table, row, columns), namesIn(list), { table, confirmed: list?.confirmed }),
+  ];
   const [source, given] = (seen && sourceOf(seen)) ?? [];
   // A row keeps its identity for as long as its values stay, whichever writes come and go beneath it.
   if (!seen || (row && (row === given || row.value === seen))) {
     if (!row) throw notSeen(`this device has no such row of ${name}; keep a query of it open`);
-    return [expect(valuesOf(table!, row, columns), pending())];
+    return onRow(table!, row, pending);
   }
-  if (given) return [expect(valuesOf(source!, given, columns), namesIn(beneathRow.get(given)))];
-
-  // A copy names no write, so none may explain a change. But it may have its values from some, which must then be saved.
-  const copied = expect(seen);
-  const confirmed = row && replica.confirmedIn(table!)(id!);
-  const stored = confirmed && attempt(() => expect(valuesOf(table!, confirmed, columns)));
-  const after = row && JSON.stringify(stored?.row) !== JSON.stringify(copied.row) ? pending() : [];
-  return after.length > 0 ? [copied, expect(seen, after, [])] : [copied];
+  return given ? onRow(source!, given, beneathRow.get(given)) : onCopy(screen, subject, condition, pending);
 }
 
 /** It throws if the app has not been shown one of the values. */

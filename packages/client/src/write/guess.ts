@@ -2,7 +2,7 @@
 import type { WriteContents } from "../api.ts";
 import { attempt } from "../attempt.ts";
 import { fieldOf, mapValues, own, withFields } from "../query/ast.ts";
-import { noteLaid } from "./beneath.ts";
+import { noteLaid, type Shows } from "./beneath.ts";
 import { fitted } from "./fitted.ts";
 import type { Hints } from "./hints.ts";
 import { followInserts } from "./inserts.ts";
@@ -46,6 +46,9 @@ export interface WriteBody {
   readonly name?: string;
   /** What conditions call it. A retry keeps this. */
   readonly as?: string | undefined;
+  /** Only a write that an earlier release stored has these: see storage/nameless.ts. */
+  readonly follows?: readonly string[] | undefined;
+  readonly retryOps?: readonly Op[] | undefined;
   /** The basis of a server's snapshot that the page showed. */
   readonly rendered?: string | undefined;
   /** It is never sent from a device without that origin, as an earlier release's write may have been. */
@@ -68,7 +71,7 @@ export interface WriteBody {
 export const contentsOf = ({ ops, mutator, args }: WriteBody): WriteContents =>
   mutator ? { mutator, args: decodeArgs(args) } : { ops: ops?.map(plainOp) };
 
-function plainOp({ keep: _keep, same: _same, types: _types, after: _after, ...op }: Op) {
+function plainOp({ keep: _keep, same: _same, types: _types, after: _after, confirmed: _confirmed, ...op }: Op) {
   return { ...op, row: mapValues(op.row, plainLiteral) };
 }
 
@@ -77,7 +80,7 @@ export function nameOf({ ops = [], mutator }: WriteContents): string {
   return mutator ?? ([...new Set(ops.map((op) => Object.entries(op!)[0]!.join(" ")))].join(", ") || "catchUp");
 }
 
-export interface Guessable {
+export interface Guessable extends Shows {
   readonly body: WriteBody;
   /** Stands in for `now()` in a default, and stays the same from one replay to the next. */
   readonly seenAt: Date;
@@ -281,7 +284,7 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
     } catch {
       replica.rewind(mark);
     }
-    noteLaid(replica, mark, body);
+    noteLaid(replica, mark, body, write);
     write.guessed?.(undefined);
     return undefined;
   }
@@ -324,7 +327,7 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
         if (reports)
           scene.report(`the write "${body.mutator}" is not shown yet`, { code: "no_guess", message: failure });
       } else if (inserts.rows[0]) scene.keepGuessed?.(inserts.rows);
-      noteLaid(replica, mark, body);
+      noteLaid(replica, mark, body, write);
       resolve(); // first, so that whoever awaits the guess finds it shown
       write.guessed?.(value);
     };

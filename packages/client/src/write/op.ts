@@ -8,6 +8,8 @@ export type Op = { readonly [verb in Verb]?: string } & {
   readonly expect?: string;
   /** The pending writes that a condition was made on. */
   readonly after?: readonly string[];
+  /** The values beneath those writes, for the short columns in which they showed another. */
+  readonly confirmed?: Record<string, Json>;
   readonly row: Record<string, Json>;
   readonly serial?: string;
   /** The JSON columns whose present text the device does not know. If that reads the same, the node is to leave it. */

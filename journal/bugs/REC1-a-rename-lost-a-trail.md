@@ -1,0 +1,13 @@
+# REC1. A rename between two conditional edits rejected the second
+
+**Found by.** An independent tester who checked a record of requests against the promises.
+
+**How it showed.** A trigger raised `version`. The table or that column was renamed between two chained edits, and the second was `changed`.
+
+**Cause.** A trail went by the present names of its table and its columns.
+
+**Fix.** It goes by their ids in the schema.
+
+**Tests.** `TestATrailOutlastsARename`.
+
+**Cost.** None.
