@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -102,7 +101,7 @@ func (c *Client) conditionsOf(ops []Op) (conditions []protocol.Op, _ error) {
 func (c *Client) sourcesOf(o Op, answers []core.Answer) []string {
 	if o.seen == nil || o.seen.row != nil || o.seen.Pending != (Span{}) {
 		return nil
-	} else if _, isLatest := c.pendingIn(o, answers); isLatest {
+	} else if _, isHanded := c.pendingIn(o, answers); isHanded {
 		return nil
 	}
 	return c.core.Sources(o.op, o.asSeen(), o.unchanged)
@@ -114,11 +113,12 @@ func (o Op) asSeen() protocol.Op {
 
 // pendingIn returns the writes that the seen row showed. A row is not answered anew for as long as its values stay,
 // whichever writes come and go beneath it.
-func (c *Client) pendingIn(o Op, answers []core.Answer) (_ Span, isLatest bool) {
-	if latest, shown, has := c.core.Handed(o.op, answers, func(Row) bool { return true }); has && o.seen.Equals(latest) {
+func (c *Client) pendingIn(o Op, answers []core.Answer) (_ Span, isHanded bool) {
+	own := o.seen.Pending
+	if _, shown, has := c.core.Handed(o.op, answers, o.seen.Equals); has && shown.Last >= own.Last {
 		return shown, true
 	}
-	return o.seen.Pending, false
+	return own, false
 }
 
 // expectation returns a condition on one column, without its table and key.
@@ -168,13 +168,13 @@ func (c *Client) seenValue(o Op, column string, after []string) (part protocol.O
 // A trail has no longer text, unless that was in a condition.
 const longestConfirmed = 2 * 256
 
-// withConfirmed adds the value beneath a condition's writes, if those showed another.
+// withConfirmed adds the value beneath a condition's writes.
 func withConfirmed(part protocol.Op, column string, confirmed *replica.Sight) protocol.Op {
 	if confirmed == nil || len(part.After) == 0 || cmp.Or(part.Types[column], confirmed.Type) != confirmed.Type {
 		return part
 	}
 	was, err := literalOf(column, *confirmed, nil)
-	if literal := was.Row[column]; err == nil && len(literal) <= longestConfirmed && !bytes.Equal(literal, part.Row[column]) {
+	if err == nil && len(was.Row[column]) <= longestConfirmed {
 		part.Confirmed = was.Row
 	}
 	return part

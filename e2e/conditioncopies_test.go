@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
 	"testing"
 
 	"github.com/levada-sync/levada/client"
@@ -12,6 +13,42 @@ func copyOf(literals string) client.RawRow {
 	row := client.RawRow{Equals: func(client.Row) bool { return false }}
 	_ = json.Unmarshal([]byte(literals), &row.Literals) // a condition on no values is refused
 	return row
+}
+
+func TestAGuessThatOnlyTheReplicaHasSeenHidesNoChange(t *testing.T) {
+	w, _ := startConditionCases(t)
+	w.exec("INSERT INTO raised VALUES (1)")
+	e := w.editor(1, "raised", client.Options{})
+	guess := e.shown().Get("version").(int64) + 1
+	w.exec("UPDATE raised SET body = 'theirs'")
+	w.must(e.CatchUp(w.ctx()))
+	e.Pause()
+	e.write(client.Update("raised", client.Values{"id": "1", "status": "done", "version": guess}))
+	edit := e.write(client.Update("raised", client.Values{"id": "1", "body": "mine"}).IfUnchanged("version"))
+	if e.Resume(); w.outcomeOf(edit) != "changed" {
+		t.Errorf("the edit is %s", w.outcomeOf(edit))
+	}
+}
+
+func TestAFormFindsItsRowAmongSeveralResults(t *testing.T) {
+	w, _ := startConditionCases(t)
+	w.exec("INSERT INTO raised VALUES (1)")
+	e := w.editor(1, "raised", client.Options{})
+	for limit := range 8 {
+		e.complete(fmt.Sprintf(`{"from": "raised", "select": ["status"], "limit": %d}`, limit+1), nil)
+	}
+	form := copyOf(`{"id": "1", "version": 11}`)
+	form.Equals = func(row client.Row) bool { return row.Has("version") }
+	e.Pause()
+	var writes []*client.Write
+	for range 5 {
+		writes = append(writes, e.write(client.Update("raised", client.Values{"id": "1", "status": "open"}).IfUnchanged("version").RawSeen(form)))
+		e.Snapshot()
+	}
+	e.Resume()
+	for _, write := range writes {
+		w.must(write.Wait(w.ctx()))
+	}
 }
 
 func TestACopyOfARowWaitsForTheWritesThatItMayHaveShown(t *testing.T) {

@@ -179,7 +179,7 @@ type Op struct {
 	Row    map[string]json.RawMessage `json:"row"`
 	// After has the names of the writes to a condition's row that were shown as pending, but for those that one of them names.
 	After []string `json:"after,omitempty"`
-	// Confirmed has the values that lay beneath those writes, for the short columns of Row in which they showed another.
+	// Confirmed has the values that lay beneath those writes, for the short columns of Row.
 	Confirmed map[string]json.RawMessage `json:"confirmed,omitempty"`
 	// Serial names a key column of an insert that Postgres is to fill in. Its value in Row is a temporary id.
 	Serial string `json:"serial,omitempty"`

@@ -201,6 +201,22 @@ func (tr *trace) noteAtStart(b *changeBuilder) {
 	b.add(" FOR NO KEY UPDATE)::text, ''), true)")
 }
 
+// given returns the hash of what the device shows in a column after the operation, if that gave it.
+func (tr *trace) given(b *changeBuilder, column int) string {
+	at := slices.Index(b.columns, column)
+	repeated := slices.Contains(b.fixed, column) || slices.Contains(b.asked.Same, b.table.Columns[column].Name)
+	switch long := at >= 0 && len(b.values[at]) > longestTraced && tr.asked.Expect == ""; {
+	case at < 0, long && repeated:
+		return "NULL"
+	case long: // it would be sent again for nothing
+		return "0"
+	case repeated: // so it vouches for nothing, but the app may have guessed it without seeing it
+		given, stored := b.hashOfGiven(column), b.hash(column, b.row.column(column))
+		return "CASE WHEN " + given + builtin("<>") + stored + " THEN " + given + " END"
+	}
+	return b.hashOfGiven(column)
+}
+
 // leave follows the write's deferred triggers.
 func (tr *trace) leave(b *changeBuilder) {
 	b.inline = b.relies.AtCommit
@@ -211,16 +227,7 @@ func (tr *trace) leave(b *changeBuilder) {
 	b.add("SELECT NULL, levada.leave_trail(", b.rowName(), ", ", b.arg([]byte(tr.owner)), ", ", b.arg([]byte(tr.name)), ", ",
 		b.texts(tr.after), ", ", b.arg(strconv.AppendUint(nil, tr.seen, 10)), ", ",
 		strconv.FormatBool(tr.asked.Expect != ""), ", ", b.texts(names), ", ARRAY[")
-	b.list(tr.watched, ", ", func(column int) string {
-		// Some columns are only given as they were, and a long text would be sent again for nothing.
-		repeated := slices.Contains(b.fixed, column) || slices.Contains(b.asked.Same, b.table.Columns[column].Name)
-		if at := slices.Index(b.columns, column); at < 0 || repeated {
-			return "NULL"
-		} else if len(b.values[at]) > longestTraced && tr.asked.Expect == "" {
-			return "0"
-		}
-		return b.hashOfGiven(column)
-	})
+	b.list(tr.watched, ", ", func(column int) string { return tr.given(b, column) })
 	if b.add("]::int8[], "); tr.setting == "" {
 		b.add("NULL, ")
 	} else {

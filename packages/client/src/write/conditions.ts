@@ -62,13 +62,11 @@ function subjectOf(schema: Schema, screen: Screen, { op, columns, seen }: Condit
     return operation(schema, replica, "expect", name, values, fields);
   }
 
-  function confirmedOf({ row, types }: Op, of: Table, beneath: Row): Op["confirmed"] {
+  function confirmedOf({ types }: Op, of: Table, beneath: Row): Op["confirmed"] {
     const other = columns.flatMap((column): [string, Json][] => {
       const was = attempt(() => literals(valuesOf(of, beneath, [column]), [column]));
       const text = was && was.types![column] === types![column] && JSON.stringify(was.row[column]);
-      return text && text.length <= LONGEST_CONFIRMED && text !== JSON.stringify(row[column])
-        ? [[column, was.row[column]!]]
-        : [];
+      return text && text.length <= LONGEST_CONFIRMED ? [[column, was.row[column]!]] : [];
     });
     return other[0] && Object.fromEntries(other);
   }

@@ -8,7 +8,7 @@ export type Op = { readonly [verb in Verb]?: string } & {
   readonly expect?: string;
   /** The pending writes that a condition was made on. */
   readonly after?: readonly string[];
-  /** The values beneath those writes, for the short columns in which they showed another. */
+  /** The values beneath those writes, for its short columns. */
   readonly confirmed?: Record<string, Json>;
   readonly row: Record<string, Json>;
   readonly serial?: string;
