@@ -19,7 +19,7 @@ A write used to take the place of those that it named, in every cell. A form tha
 | A step has a range of names. | A retry puts a name in the range that never showed the step. |
 | Clients name, by column, every write since the last condition on it. | It changes what stored writes mean. |
 
-The list has the last 100 heirs, and the oldest then takes its steps' place as before. Each user has a trail of their own for a row, under the ids of the table and its columns.
+The list has the last 100 heirs, and the oldest then takes its steps' place as before. Each user has a trail of their own for a row, under the table's OID and the columns' numbers.
 A write with several updates locks and notes the later rows before its first operation, since that one's triggers may change them. That costs a statement for each, on tables with triggers only.
 
 The model has two more apps, one that guesses its version and one whose trigger tidies. It now counts a rejection as needless unless somebody changed *that column*. No history is unsafe or needlessly rejected, and each new part has one that shows its need.

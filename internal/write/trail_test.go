@@ -92,7 +92,7 @@ func TestATrailOutlastsARename(t *testing.T) {
 	j.try(j.edit("a.1", report, `"rev": 1`), "saved")
 	j.exec(`ALTER TABLE job RENAME rev TO version; ALTER TABLE job RENAME TO task;
 		CREATE OR REPLACE FUNCTION raise() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'`)
-	j.schema = row.NewSchema([]*row.Table{row.Ledger(), table("task", 1, "id int8", "version int8", "status text", "report text")})
+	j.schema = row.NewSchema([]*row.Table{row.Ledger(), row.Vacancy(), table("task", 1, "id int8", "version int8", "status text", "report text")})
 	j.schema.Rules = []byte(`{"task": {` + allColumns + `, "read": true, "write": true}}`)
 	write := j.edit("a.2", report, `"version": 1`, "a.1")
 	write.Ops[0].Update, write.Ops[1].Expect, write.Ops[2].Expect = "task", "task", "task"

@@ -6,8 +6,10 @@
 
 **Cause.** A trail went by the present names of its table and its columns.
 
-**Fix.** It goes by their ids in the schema.
+**Fix.** It goes by the table's OID and the columns' numbers.
+
+**What failed.** The schema's own id of a table changes with its name.
 
 **Tests.** `TestATrailOutlastsARename`.
 
-**Cost.** None.
+**Cost.** A look at the catalog for each trail. A move by a dump loses the trails, which can only reject a write.

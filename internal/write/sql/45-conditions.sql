@@ -44,7 +44,7 @@ BEGIN
     IS NOT TRUE);
 END $$;
 
--- A trail says how one user's latest writes have led to those of a row's values that triggers made. "cells" has, by column id,
+-- A trail says how one user's latest writes have led to those of a row's values that triggers made. "cells" has, by column number,
 -- {"value": HASH, "steps": [[NAME, HASH], ...]}: the value that they left, and in their order each write with the value that it
 -- found. A write that made the row, stored its own value or had the column in its condition has null there, and is the first.
 -- A step ends with true if its write gave a value that was not stored: the device showed that, and not what any step had found.
@@ -57,6 +57,15 @@ RETURN substr(sha256(convert_to(name, 'UTF8')), 1, 16);
 CREATE OR REPLACE FUNCTION levada.value_hash(value text) RETURNS int8 LANGUAGE sql IMMUTABLE
 RETURN hashtextextended(quote_nullable(value) COLLATE "C", 0);
 CREATE OR REPLACE FUNCTION levada.present_lsn() RETURNS int8 LANGUAGE sql RETURN pg_current_wal_insert_lsn() - '0/0';
+
+CREATE OR REPLACE FUNCTION levada.cell_names(row_name text, columns text[]) RETURNS text[]
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+DECLARE
+  relation CONSTANT oid := (row_name::text[])[1];
+BEGIN
+  RETURN ARRAY(SELECT (SELECT attnum::text FROM pg_attribute WHERE attrelid = relation AND attname = one::name)
+    FROM unnest(columns) WITH ORDINALITY AS c (one, place) ORDER BY place);
+END $$;
 
 -- Whoever names a write no longer names those beneath it, so it stands for them. A form may still name those alone.
 -- with_heir notes that in a trail's cells. The oldest such write then takes the place of those for which it stood.
@@ -109,6 +118,7 @@ DECLARE
 BEGIN
   SELECT cells, lsn INTO was, at FROM levada.trail WHERE id = row_id;
   next := coalesce(was, '{}');
+  columns := levada.cell_names(row_name, columns);
   FOR i IN 1..cardinality(columns) LOOP
     -- A trigger that stores another value may have thrown the given one away, and built on another user's change.
     guessed := (given[i] <> stored[i] AND cardinality(earlier) > 0) IS TRUE;
@@ -155,6 +165,7 @@ DECLARE
   named   jsonb := to_jsonb(beneath);
   guessed boolean := false;
 BEGIN
+  of_column := (levada.cell_names(row_name, ARRAY[of_column]))[1];
   SELECT cells->of_column->'steps', cells->'' INTO steps, heirs FROM levada.trail
   WHERE id = levada.row_hash(row_name || whose) AND (cells->of_column->'value')::int8 = stored;
   FOR i IN REVERSE coalesce(jsonb_array_length(heirs), 0) - 1..0 LOOP

@@ -130,7 +130,7 @@ func (c *condition) check(b *changeBuilder) {
 			if names == "" {
 				owner, names = b.arg([]byte(c.owner)), c.presumed(b)
 			}
-			b.add(" AND NOT levada.leads_to(", b.rowName(), ", ", owner, ", ", names, ", ", b.arg([]byte(b.trailName(column))),
+			b.add(" AND NOT levada.leads_to(", b.rowName(), ", ", owner, ", ", names, ", ", b.arg([]byte(b.table.Columns[column].Name)),
 				", ", b.hash(column, b.value(column)), ", ", b.hash(column, b.row.column(column)), ", ", c.hashOfConfirmed(b, column), ")")
 		}
 		b.add(" THEN ", b.refusal(protocol.Errorf(protocol.Changed,

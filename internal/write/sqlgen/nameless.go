@@ -25,7 +25,7 @@ func noteOf(owner string, what any) string {
 
 // spelledRow names the operation's row. A condition spells a key as its replica does, and so like any other condition.
 func (o *operation) spelledRow() [][]byte {
-	name := [][]byte{strconv.AppendUint(nil, uint64(o.table.ID), 10)}
+	name := [][]byte{[]byte(o.table.Name)}
 	for i, column := range o.columns {
 		if o.isKey(column) {
 			name = append(name, o.values[i])

@@ -141,14 +141,9 @@ func (b *rowBuilder) hashOfGiven(column int) string {
 	return b.hash(column, b.value(column))
 }
 
-// trailName outlasts a rename, as does that of a row.
-func (o *operation) trailName(column int) string {
-	return strconv.Itoa(int(o.table.Columns[column].ID))
-}
-
-// rowName returns the SQL of a name for the row r.
+// rowName returns the SQL of a name for the row r. It begins with the table's OID, and so outlasts a rename.
 func (b *rowBuilder) rowName() string {
-	parts := []string{"'" + strconv.Itoa(int(b.table.ID)) + "'::text"}
+	parts := []string{classOf(b.table) + "::pg_catalog.oid::text"}
 	for _, key := range b.table.Key {
 		parts = append(parts, textOf(b.row.column(key)))
 	}
@@ -222,7 +217,7 @@ func (tr *trace) leave(b *changeBuilder) {
 	b.inline = b.relies.AtCommit
 	names := make([]string, len(tr.watched))
 	for i, column := range tr.watched {
-		names[i] = b.trailName(column)
+		names[i] = b.table.Columns[column].Name
 	}
 	b.add("SELECT NULL, levada.leave_trail(", b.rowName(), ", ", b.arg([]byte(tr.owner)), ", ", b.arg([]byte(tr.name)), ", ",
 		b.texts(tr.after), ", ", b.arg(strconv.AppendUint(nil, tr.seen, 10)), ", ",
