@@ -44,7 +44,10 @@ function newNaming(schema: Schema, hasTabs: boolean): (json: string) => string {
     });
     // A retry is saved only after the writes that it names, so it stands for them.
     for (const op of ops) if (op.expect) earlier.delete(rowOf(op));
-    for (const row of new Set(ops.map(rowOf))) earlier.get(row)?.push(name) ?? earlier.set(row, [name]);
+    for (const row of new Set(ops.map(rowOf))) {
+      if (!earlier.has(row)) earlier.set(row, []);
+      earlier.get(row)!.push(name);
+    }
     // Another tab's write may have been stored first, and yet not have been shown.
     const follows = hasTabs ? body.follows : [...launches].slice(-MOST_FOLLOWED);
     launches.add(launchOf(name)!);
