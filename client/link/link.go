@@ -90,6 +90,7 @@ type Link struct {
 
 	idleDials  int       // spares that were dialed to watch, and were never used
 	failures   float64   // sockets that ended since one was last proven, of which a refused dial counts as refusedDial
+	slowDials  int       // that waited for slowDial and then failed, since the client was last live
 	handedOver bool      // the present socket took over from a live one, and has yet to have its first patch
 	dialFailed bool      // since the client was last live
 	outage     bool      // a try to connect has failed since then, or a node has ended an epoch
@@ -184,9 +185,10 @@ func (l *Link) Tick(now time.Time, mayDial bool) {
 		l.present = l.nodes.newSocket(now, protocol.DialTime, l.present.at)
 		l.present.helloInDial = l.EarlyHello && !l.dialFailed
 		l.out.Dial, l.out.SendHello = l.Addr(), l.present.helloInDial
-		l.spare.suspectAt = now.Add(slowDial)
 		if l.failures == 0 && len(l.nodes.addrs) > 1 { // later dials come in crowds, and are patient
-			l.spare.suspectAt = now.Add(slowFirstDial)
+			l.raceDialAfter(slowFirstDial)
+		} else {
+			l.raceDialAfter(slowDial)
 		}
 	}
 	if due(l.spare.suspectAt, now) {
@@ -276,7 +278,7 @@ func (l *Link) Receive(now time.Time, message protocol.Message) {
 func (l *Link) MarkLive(now time.Time) {
 	l.present.phase, l.nodes.directed, l.handedOver, l.dialFailed = Live, false, false, false
 	l.present.worksSince = Earliest(l.present.worksSince, now)
-	l.outage, l.mistaken, l.nodes.place.left = false, false, nil
+	l.outage, l.mistaken, l.nodes.place.left, l.slowDials = false, false, nil, 0
 	l.trust(now)
 }
 
@@ -326,6 +328,9 @@ func (l *Link) hangUp(now time.Time, reason error, next int, after time.Duration
 	if l.present.phase == Dialing {
 		if l.dialFailed = true; l.present.helloInDial {
 			l.strayUntil = now.Add(strayFor)
+		}
+		if now.Sub(l.present.dialedAt) >= slowDial {
+			l.slowDials++
 		}
 	}
 	l.outage, l.nodes.place.sent = l.outage || l.present.phase != Live, false

@@ -187,6 +187,20 @@ func TestAHandOverThatFailsCostsNothing(t *testing.T) {
 	}
 }
 
+func TestDialsAreNotRacedOnceEveryAddressHasBeenSlow(t *testing.T) {
+	for _, addrs := range [][]string{{"a"}, {"a", "b", "c"}} {
+		r, races := newRig(t, addrs...), 0
+		for end := r.now.Add(10 * time.Minute); r.now.Before(end); {
+			if r.until(func(Effects) bool { return true }); r.last.DialSpare != "" {
+				races++
+			}
+		}
+		if races != len(addrs) {
+			t.Errorf("with %d addresses, %d dials were raced", len(addrs), races)
+		}
+	}
+}
+
 func TestASlowNodeIsNotLeftWhileTheNextIsLoading(t *testing.T) {
 	r := liveRig(t, "a", "b")
 	present, spare := r.last.Socket, r.connected(r.say(&protocol.Move{}).Spare).Spare

@@ -154,7 +154,16 @@ func (l *Link) promote(now time.Time, s socket) {
 	case Handshaking:
 		l.beginHandshake(now)
 	default:
-		l.present.deadline, l.spare.suspectAt = s.dialedAt.Add(protocol.DialTime), s.dialedAt.Add(slowDial)
+		l.present.deadline = s.dialedAt.Add(protocol.DialTime)
+		l.raceDialAfter(slowDial)
+	}
+}
+
+// raceDialAfter plans no race once as many dials have been slow as there are addresses. The cause is then a crowd, whose dials
+// races would double, and no single machine.
+func (l *Link) raceDialAfter(wait time.Duration) {
+	if l.slowDials < len(l.nodes.addrs) {
+		l.spare.suspectAt = l.present.dialedAt.Add(wait)
 	}
 }
 

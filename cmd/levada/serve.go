@@ -135,7 +135,7 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	flags.DurationVar(&options.Beat, "beat", 0,
 		"the longest that an idle client hears nothing (default 3s); an active one hears something in about half of that")
 	flags.DurationVar(&options.Hold, "hold", 0,
-		"how long a change waits to share its patch, for a client that gets many, at most (default 100ms, or 200ms on a full machine); less takes more cores")
+		"how long a change waits to share its patch, for a client that gets many, at most (default 100ms); less takes more cores")
 	flags.Duration("patch-gap", 0, "")
 	_ = flags.MarkDeprecated("patch-gap", "it has no effect: give that time to --hold, or leave both out") // the flag exists
 	// This spares an app from declaring its queries. It gains no speed that we measured. It is off because a user can

@@ -96,8 +96,8 @@ func (e *Engine) End(reason error) {
 	}
 }
 
-// overloadedBehind is how far a node must be behind, by its own doing, to count as overloaded.
-const overloadedBehind = 2 * time.Second
+// stuckAfter is how long a node must have made no tick, or finished no task, to count as stuck.
+const stuckAfter = 2 * time.Second
 
 // State implements gateway.Engine.
 func (e *Engine) State() gateway.State {
@@ -112,10 +112,8 @@ func (e *Engine) State() gateway.State {
 	version := in.version.Load() // first, so that the schema is at least as new
 	state, late, behind := *in.schema.Load(), time.Duration(in.late.Load()), time.Duration(in.behind.Load())
 	state.Version, state.Behind, state.Opening = version, e.config.Behind()+behind, int(in.opening.Load())
-	strained := in.now()-time.Duration(in.strained.Load()) < overloadedBehind
-	state.Overloaded = behind > overloadedBehind || strained && state.Behind > overloadedBehind
 	state.Late = max(late, in.roundTime()/2) // a change waits for two turns, and so a round has two passes
-	longAgo := int64(in.now() - overloadedBehind)
-	state.Stuck = !in.tickWaits.Load() && in.ticked.Load() < longAgo || late > overloadedBehind && in.worked.Load() < longAgo
+	longAgo := int64(in.now() - stuckAfter)
+	state.Stuck = !in.tickWaits.Load() && in.ticked.Load() < longAgo || late > stuckAfter && in.worked.Load() < longAgo
 	return state
 }

@@ -172,7 +172,7 @@ func TestTheNextTickWaitsForTheRoundOrForTheEndOfTheRun(t *testing.T) {
 			e.Tick(commit())
 			go func() { e.Pace(time.Now()); wanted.Store(true) }()
 			time.Sleep(clients * perPatch / 2)
-			if state := e.State(); wanted.Load() || state.Stuck || !state.Overloaded {
+			if state := e.State(); wanted.Load() || state.Stuck || state.Late < time.Second {
 				t.Errorf("halfway, a tick is wanted: %v; the state is %+v", wanted.Load(), state)
 			}
 			if ends {

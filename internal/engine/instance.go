@@ -34,7 +34,6 @@ type instance struct {
 	late       atomic.Int64 // sched.Queue.Late
 	behind     atomic.Int64 // sched.Queue.Behind
 	opening    atomic.Int64 // tasks that wait to open queries
-	strained   atomic.Int64 // when a tick last found tasks overdue
 	ticked     atomic.Int64 // when the last tick was taken, or the next was let in
 	tickWaits  atomic.Bool  // for the end of a round
 	tickWaited atomic.Int64 // how long the last tick did
@@ -67,7 +66,6 @@ func startInstance(config Config, x *indexes, epoch row.Epoch, first store.Tick)
 	views := config.Budget.views(&x.advisor)
 	in := &instance{config: config, env: views.Env, limits: config.Budget.limits(), started: time.Now(), awake: config.Workers}
 	in.work.L, in.roundOver.L = &in.mu, &in.mu
-	in.strained.Store(int64(-time.Hour))
 	in.hub = groups.New(groups.Config{
 		Epoch: epoch, Compiler: compilers(config), Views: views, Limits: in.limits,
 		Grace: config.Grace, Recover: config.recovers, Cores: config.Workers, Clock: in.now,
@@ -135,8 +133,6 @@ func (in *instance) poll() {
 	}
 	if in.tickWaits.Load() && in.hub.WantsTick() {
 		in.roundOver.Signal()
-	} else if in.tickWaits.Load() {
-		in.noteStrain(now)
 	}
 }
 
@@ -277,15 +273,6 @@ func (in *instance) takeBatch(batch *[]*sched.Fiber) {
 	}
 }
 
-// strainedWhenLate is how overdue tasks must be to show that the engine is short of cores.
-const strainedWhenLate = 20 * time.Millisecond
-
-func (in *instance) noteStrain(now time.Duration) {
-	if time.Duration(in.late.Load()) > strainedWhenLate {
-		in.strained.Store(int64(now))
-	}
-}
-
 // awaitRound returns when the hub wants its next tick, or the instance has stopped.
 func (in *instance) awaitRound() {
 	in.mu.Lock()
@@ -313,7 +300,6 @@ func (in *instance) roundTime() time.Duration {
 }
 
 func (in *instance) tick(t store.Tick) {
-	in.noteStrain(in.now())
 	load := in.config.Load()
 	// A logical subscriber's commits have the times of their origin, which the follower's clock allows for.
 	load.Covered = min(max(t.Time.Sub(t.Oldest), 0), in.config.Behind())

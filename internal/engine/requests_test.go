@@ -94,7 +94,7 @@ func TestANodeThatIsBehindSaysSoAndStillOpensViews(t *testing.T) {
 			}))
 		}
 		time.Sleep(time.Minute)
-		if e.State().Overloaded {
+		if e.State().Late > time.Second {
 			t.Error("an idle node says that it is overloaded")
 		}
 
@@ -105,7 +105,7 @@ func TestANodeThatIsBehindSaysSoAndStillOpensViews(t *testing.T) {
 				asker.Open(counterQuery(1, 1))
 			}
 			time.Sleep(time.Second)
-			overloaded = overloaded || e.State().Overloaded
+			overloaded = overloaded || e.State().Late > time.Second
 			if e.State().Stuck {
 				t.Fatal("a node that gets its work done says that it is stuck")
 			}
@@ -114,7 +114,7 @@ func TestANodeThatIsBehindSaysSoAndStillOpensViews(t *testing.T) {
 			t.Errorf("a query was answered while patches waited: %v; it said that it was overloaded: %v", answered.Load(), overloaded)
 		}
 		isSlow.Store(false)
-		if time.Sleep(time.Minute); e.State().Overloaded {
+		if time.Sleep(time.Minute); e.State().Late > time.Second {
 			t.Error("it says so after it has caught up")
 		}
 	})
@@ -149,7 +149,7 @@ func TestANodeWhoseWorkersOrTicksHaveStoppedIsStuck(t *testing.T) {
 		if close(freed); stuckAfterTicks() {
 			t.Error("it says so after the worker has gone on")
 		}
-		if time.Sleep(2 * overloadedBehind); !e.State().Stuck {
+		if time.Sleep(2 * stuckAfter); !e.State().Stuck {
 			t.Error("it gets no ticks, and does not say so")
 		}
 	})

@@ -28,10 +28,6 @@ const (
 	longestOutage = 10 * time.Minute
 	// looksInRound is how often a node may have news of its load. A dead machine's clients fill one within a round.
 	looksInRound = 8
-	// A node that is found so far behind, or short of its link, asks for no clients for a while. Machines differ.
-	strainedBehind, strainLasts = 400 * time.Millisecond, 10 * time.Second
-	// How far behind it is on average goes by about so many looks, each of which counts for at most freshEnough.
-	behindLooks = 4 * looksInRound
 )
 
 // balancer belongs to the goroutine of Node.balance.
@@ -39,15 +35,10 @@ type balancer struct {
 	*Node
 	peers *balance.Peers
 
-	told          balance.Load
-	waiting       int // at the last look
-	overflowing   bool
-	steered       int64 // up to the last round
-	strainedUntil time.Time
-	behind        time.Duration // this and the next are as in a Load
-	yields        float64
-	started       time.Time
-	noneHadCopy   time.Time // when no other node last had a copy; zero once that outage is over
+	told        balance.Load
+	steered     int64 // up to the last round
+	started     time.Time
+	noneHadCopy time.Time // when no other node last had a copy; zero once that outage is over
 }
 
 // advertised returns the address to which other nodes may send clients, or "" if it is not known. It never comes from
@@ -137,28 +128,13 @@ func (n *Node) inOutage() bool {
 
 func (b *balancer) look(now time.Time, round bool) {
 	state, stats := b.engine.State(), b.gateway.Stats()
-	if round && (state.Ready && state.Behind > strainedBehind || b.gateway.Crowded()) {
-		b.strainedUntil = now.Add(strainLasts)
-	}
-	if state.Ready {
-		b.behind += (min(state.Behind, freshEnough) - b.behind) / behindLooks
-	}
 	mine := balance.Load{
 		Node: b.health.id, Name: b.name(), PeerURL: b.follower.PeerURL(), Leaving: b.draining.Load(),
 		Host: b.advertised(), Machine: b.machine(), Clients: int(stats["sockets"]), Waiting: int(stats["clients_waiting"]),
-		Limit: b.gateway.Limit(), Pace: int(stats["burst_pace"]),
-		Strained: now.Before(b.strainedUntil), HasCopy: state.Ready, Behind: b.behind, Yields: b.yields,
+		Limit: b.gateway.Limit(), Busy: b.health.isBusy(now), HasCopy: state.Ready,
 	}
 	mine.Open = state.Ready && state.Behind < freshEnough && !mine.Leaving && b.gateway.Unfit() == "" &&
 		!b.options.NoBalance
-	if round {
-		b.yields = b.peers.Yield(mine)
-		mine.Yields = b.yields
-		b.gateway.SetSlow(b.yields > 0)
-	}
-	// The others' lines are as they stood a look ago, and in a storm all grow by hundreds in that time.
-	past := mine
-	past.Waiting, b.waiting = min(mine.Waiting, b.waiting), mine.Waiting
 	if round || mine.IsNews(b.told) {
 		text, _ := json.Marshal(mine)              // cannot fail
 		_ = b.log.Bus().Publish(loadSubject, text) // without the log, nobody is fresh enough to balance
@@ -171,15 +147,11 @@ func (b *balancer) look(now time.Time, round bool) {
 		b.gateway.Shed(plan.Shed)
 	}
 	b.updatePlaces(now, round)
-	overflow := 0
-	if mine.HasCopy && !b.options.NoBalance { // without a copy it has a line on purpose
-		overflow = b.peers.Overflow(past, now)
+	destinations := b.peers.Destinations(mine, now)
+	if !destinations.HaveTime { // any longer
+		b.gateway.Steer(0)
+		b.gateway.Shed(0)
 	}
-	if overflow > 0 || b.overflowing {
-		b.gateway.Steer(overflow)
-		b.overflowing = overflow > 0
-	}
-	destinations := b.peers.Destinations(past, now)
 	b.gateway.SendTo(func() string { return destinations.Pick(rand.Float64()) })
 	b.copyAwaited.Store(b.peers.AwaitingCopy() > mine.Clients-mine.Waiting)
 	if round && (mine.HasCopy && !b.options.NoBalance || !mine.HasCopy && now.Sub(b.noneHadCopy) > checkpointTime) {

@@ -24,8 +24,6 @@ const (
 	peersPolled = 15
 	askGap      = 500 * time.Millisecond
 	askTimeout  = 700 * time.Millisecond
-	// A node has no time to spare if its machine is so busy, whoever takes the cores. Bursts need the rest.
-	fullMachine = 0.75
 )
 
 // health is what a node knows of its own fitness and of the other nodes. Nodes ask each other on their peer ports, and
@@ -62,6 +60,12 @@ func (h *health) hasPeers() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return len(h.directory.Present(h.reportGap)) > 0
+}
+
+func (h *health) isBusy(now time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.fitness.Busy(now)
 }
 
 var errAnotherNode = errors.New("another process has that address now")
@@ -201,8 +205,7 @@ func (n *Node) watchHealth(ctx context.Context) error {
 		}
 		state, h := n.engine.State(), n.health
 		mine := balance.Vitals{
-			Serving: state.Ready && !n.draining.Load(), Behind: state.Behind,
-			Busy:  state.Overloaded || n.gateway.HasCrowd() || n.wholeMachine.Busy() > fullMachine,
+			Serving: state.Ready && !n.draining.Load(), Behind: state.Behind, Busy: n.gateway.ShortOfTime(),
 			Stuck: state.Stuck, HearsTailer: n.log.HearsTailer(),
 			PostgresLost: n.writer.Trouble().Unwritable(state.Behind), LogLost: n.logLost(),
 			Outdated: n.follower.Outdated(), Repairing: n.follower.Mending(),

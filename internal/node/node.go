@@ -44,7 +44,6 @@ import (
 	"github.com/levada-sync/levada/internal/session/watch"
 	"github.com/levada-sync/levada/internal/sys/checked"
 	"github.com/levada-sync/levada/internal/sys/cores"
-	"github.com/levada-sync/levada/internal/sys/load"
 	"github.com/levada-sync/levada/internal/sys/phases"
 	"github.com/levada-sync/levada/internal/write"
 	"github.com/levada-sync/levada/protocol"
@@ -124,7 +123,6 @@ type Node struct {
 	watcher     atomic.Pointer[watch.Watcher] // the gateway's, if it has one
 
 	listener, admin net.Listener
-	wholeMachine    load.Machine
 	db              *pg.DB
 	installation    *install.Installation // of db
 	log             *changelog.Log
@@ -357,11 +355,7 @@ func (n *Node) strain() follow.Strain {
 
 func (n *Node) load() pace.Load {
 	used := pace.CoresUsed(n.gateway.Load().Busy(), cores.Most())
-	l := pace.Load{Cores: used, Link: n.gateway.LinkUse(), Crowd: n.gateway.HasCrowd(), FirstWait: n.gateway.FirstWait()}
-	if n.options.Hold == 0 { // an operator's is the most on any machine
-		l.Machine = n.wholeMachine.Busy()
-	}
-	return l
+	return pace.Load{Cores: used, Link: n.gateway.LinkUse(), Crowd: n.gateway.HasCrowd(), FirstWait: n.gateway.FirstWait()}
 }
 
 type writeQueue struct{ *write.Queue }

@@ -51,7 +51,6 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	feed.start(func(ctx context.Context) error { return watchFolder(ctx, n.options.Data) })
 	feed.start(func(ctx context.Context) error { n.rooms.Run(ctx); return nil })
-	feed.start(func(ctx context.Context) error { n.wholeMachine.Run(ctx); return nil })
 	n.startAdmin(feed)
 	n.options.Logger.Info("listening for clients", "addr", n.Addr())
 	feed.start(func(ctx context.Context) error { return n.follow(ctx, feed) })

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// DefaultBudget is the longest delay on a machine with cores to spare, without a crowd. With a tick, a change then
+	// DefaultBudget is the longest delay without a crowd. With a tick, a change then
 	// waits for at most 125 ms.
 	DefaultBudget = 100 * time.Millisecond
 	// Beat is the least time between two ticks. Delays end on its multiples, so that their patches share a wake-up.
@@ -26,9 +26,6 @@ const (
 	fewPatches, manyPatches = 250, 6000
 	// Between these uses of the link, the delay comes to apply to every client. A link that overflows costs far more.
 	roomyLink, fullLink = 0.45, 0.85
-	// Between these uses of the whole machine, the budget comes to be twice as long. Work waits for a core there anyway,
-	// and a quarter fewer frames give some of that time back. See journal/2920-a-node-on-a-full-machine.md.
-	roomyMachine, fullMachine = 0.6, 0.75
 	// Between these uses of the cores, ticks come to be longestGap apart. Each has a cost of its own, and repairs a view once.
 	lightCores, busyCores, longestGap = 0.07, atWork, 5 * Beat
 	// Between these shares of the patches that settle a write, ticks come to be a Beat apart again.
@@ -49,7 +46,6 @@ const (
 // Load is how short of time a node is.
 type Load struct {
 	Cores, Link float64       // how much of each it has used lately, from 0 to 1; see CoresUsed
-	Machine     float64       // likewise, how much anybody has used of the cores that it may run on
 	Crowd       bool          // many arrivals wait, and get all that the connected clients leave of both
 	FirstWait   time.Duration // how long the first of them has waited to load
 	// Covered is the time from the first commit of the present tick to its last. Those have been merged by waiting for it.
@@ -91,7 +87,7 @@ func New(budget time.Duration, l Load, patches float64) Pacer {
 	saving := math.Sqrt(ramp(patches, fewPatches, manyPatches))
 	cores := min(ramp(l.Cores, idle, atWork), saving)
 	work := max(cores, ramp(l.Link, idle, atWork))
-	delay, crowd := times(budget, work+cores*saving*ramp(l.Machine, roomyMachine, fullMachine)), false
+	delay, crowd := times(budget, work), false
 	if l.Crowd {
 		// A node that gets only a few of its cores looks idle. A queue shows that it is not.
 		work = max(work, min(ramp(l.FirstWait.Seconds(), 0, provenWait.Seconds()), saving))

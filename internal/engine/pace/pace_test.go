@@ -23,23 +23,6 @@ func TestTheDelayGrowsWithTheLoadAndStaysWithinItsBudget(t *testing.T) {
 	}
 }
 
-func TestAFullMachineDoublesTheDelayOnlyOfANodeThatSendsMuch(t *testing.T) {
-	for _, c := range []struct {
-		Load
-		patches float64
-		want    time.Duration
-	}{
-		{Load{Cores: 1, Machine: 0.5}, 20_000, DefaultBudget},
-		{Load{Cores: 1, Machine: 0.9}, 20_000, 2 * DefaultBudget},
-		{Load{Cores: 1, Machine: 0.9}, 100, 0},
-		{Load{Machine: 1}, 20_000, 0},
-	} {
-		if p := New(DefaultBudget, c.Load, c.patches); p.Delay() != c.want || p.SparesForCrowd() {
-			t.Errorf("at %+v it is %+v", c, p)
-		}
-	}
-}
-
 func TestNodesThatShareAMachineArePacedAsIfEachHadAFewCores(t *testing.T) {
 	const used = 0.75
 	for cores, want := range map[int]float64{1: 0.75, 3: 0.25, 12: 0.25, 96: 0.25} {

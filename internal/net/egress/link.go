@@ -48,8 +48,7 @@ type probe struct {
 // client may be on a train. But if all the latest are, they wait in a queue that they share, and the senders wait too.
 // That comes before any loss, and nodes that share a link need not know of each other.
 type Link struct {
-	most   float64
-	bursts throughput
+	most float64
 
 	mu      sync.Mutex
 	rate    float64   // writes a second
@@ -72,7 +71,6 @@ func NewLink(most int) *Link { return &Link{most: float64(most), rate: min(first
 func (p *Link) charge(now time.Time, writes int, sample flight, burst bool) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.bursts.add(now, writes, burst)
 	if sample != nil && now.Sub(p.probed) >= probeEvery {
 		if trip, ok := sample.RoundTrip(); ok {
 			due := now.Add(trip + min(queueTarget, p.timeOf(queuedWrites)))

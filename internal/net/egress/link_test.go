@@ -121,34 +121,6 @@ func TestCrowdingFollowsTheUseOfTheLink(t *testing.T) {
 	}
 }
 
-func TestThroughputIsOfBurstsAlone(t *testing.T) {
-	var seen throughput
-	now := time.Now()
-	write := func(batches int, gap time.Duration, burst bool) {
-		for range batches {
-			now = now.Add(gap)
-			seen.add(now, sendBatch, burst)
-		}
-	}
-	write(100, time.Second, false)
-	if seen.rate(now) != 0 {
-		t.Errorf("with no burst it is %.0f", seen.rate(now))
-	}
-	for _, gap := range []time.Duration{time.Millisecond, 4 * time.Millisecond} {
-		for range 50 {
-			write(400, gap, true)
-			write(1, gap, false)
-			write(5, time.Second, false)
-		}
-		if got, want := seen.rate(now), sendBatch/gap.Seconds(); got < 0.99*want || got > 1.01*want {
-			t.Errorf("it is %.0f, and should be %.0f", got, want)
-		}
-	}
-	if rate := seen.rate(now.Add(2 * throughputLife)); rate != 0 {
-		t.Errorf("long after the last burst it is %.0f", rate)
-	}
-}
-
 func TestArrivalsAreNotBoundToARateThatHasSunk(t *testing.T) {
 	p := NewLink(firstRate)
 	p.rate = leastRate

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/levada-sync/levada/internal/sys/took"
 	"github.com/levada-sync/levada/protocol"
@@ -34,7 +33,6 @@ func (o *Outbox) Stats() map[string]int64 {
 	c := &o.counters
 	rate, stops := o.Link.state()
 	stats := map[string]int64{
-		"burst_pace":     int64(o.Link.bursts.rate(time.Now())),
 		"sockets_queued": int64(o.length()),
 		"link_pace":      int64(rate),
 		"link_waits":     stops,

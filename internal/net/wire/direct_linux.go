@@ -64,13 +64,23 @@ func readNow(fd uintptr, buffer []byte) (n int, ready bool) {
 	return max(n, 0), err != unix.EAGAIN
 }
 
-// PeerHasClosed reports whether a connection has ended, with nothing left to read.
-func PeerHasClosed(conn syscall.Conn) (closed bool) {
+// PeerHasClosed reports whether either side has ended a connection, even if there is input left.
+func PeerHasClosed(conn syscall.Conn) bool {
 	raw, err := conn.SyscallConn()
-	return err == nil && raw.Control(func(fd uintptr) {
-		n, _, err := unix.Recvfrom(int(fd), make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
-		closed = err == nil && n == 0 || err == unix.ECONNRESET
-	}) != nil || closed
+	if err != nil {
+		return false
+	}
+	info := tcpInfo(raw)
+	return info != nil && info.State != unix.BPF_TCP_ESTABLISHED
+}
+
+func tcpInfo(raw syscall.RawConn) (info *unix.TCPInfo) {
+	_ = raw.Control(func(fd uintptr) {
+		if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = got
+		}
+	})
+	return info
 }
 
 // RoundTrip returns how soon the last write is acknowledged if it meets no queue, or false if that cannot be told.
@@ -92,7 +102,7 @@ func (s *Conn) Acknowledged() bool {
 // established returns what the kernel knows of the connection, or nil if either side has closed it.
 func (s *Conn) established() (info *unix.TCPInfo) {
 	if raw, err := s.tcp.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { info, _ = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
+		info = tcpInfo(raw)
 	}
 	if info == nil || info.State != unix.BPF_TCP_ESTABLISHED {
 		return nil

@@ -76,6 +76,8 @@ var metrics = []metric{
 	one("unfit", "unfit", "1 while the node is behind or cannot reach Postgres, and another node is better off."),
 	one("moves_asked_total", "moves_asked", "Times that a client was asked to move to another node."),
 	one("handovers_total", "clients_prepared", "Clients whose views were opened here while another node served them."),
+	one("dials_waiting", "dials_waiting", "Connections that wait before their handshake, as the line to load is long."),
+	one("dials_expired_total", "dials_expired", "Those that left without a turn: after 12 s, as their clients had gone, or for want of files."),
 	one("handshakes_waiting", "handshakes_waiting", "Connections that wait for their TLS handshake to be computed."),
 	one("handshakes_skipped_total", "handshakes_skipped", "TLS handshakes not computed, as their clients had given up waiting."),
 	one("spares", "spares", "Idle sockets on which other nodes' clients would hear that their node has died."),
@@ -116,7 +118,6 @@ var metrics = []metric{
 	one("received_bytes_total", "received_bytes", "Bytes received from clients."),
 	one("link_waits_total", "link_waits", "Times that sending stopped for a moment, as the link was backed up."),
 	one("link_pace", "link_pace", "The writes a second that the link is taken to carry for this node."),
-	one("burst_pace", "burst_pace", "The writes a second that the node has really made in bursts; 0 if it has had none."),
 	one("sockets_queued", "sockets_queued", "Sockets with frames that wait to be sent."),
 
 	by("writes_total", "outcome", "writes_", "saved rejected held repeated", "Clients' writes, by their outcome."),

@@ -1,12 +1,13 @@
 // Package admit decides when an arriving client gets the node's files, link and cores.
 //
 // An arrival needs the cores three times: for its TLS handshake, to decode its hello, and to load. One Controller gives a
-// turn for each. No turn is kept while the node waits for the client. It keeps to three rules:
+// turn for each. No turn is kept while the node waits for the client. It keeps to these rules:
 //
 //   - Enough turns are out to keep the cores busy, and no more. Connected clients then never queue behind many, and a load
 //     ends while its rows are still in the processor's caches (journal/2901-few-loads-at-once.md).
-//   - No client is to give up and dial again, so the handshakes of a crowd come before its loading.
-//   - There are fewer turns as connected clients are served late, whatever has taken the cores or the link.
+//   - Work is turned away only where that is free. Dials wait at the door while the line to load is long (door.go), and whoever
+//     has had a handshake keeps its place for as long as the line moves.
+//   - There are fewer turns as connected clients are served late, whatever has taken the cores or the link, but never none.
 //
 // The package knows nothing of messages or of the engine's work. Any goroutine may call anything here.
 package admit
@@ -34,9 +35,6 @@ const (
 	trickleGap, lateGap = 10 * time.Millisecond, 2500 * time.Microsecond
 	// Those shares are right only for a fast core and a cheap key. So if the node gets later still, the one gap grows to the other.
 	farBehind = 500 * time.Millisecond
-	// A client races a dial after 3 s, but once welcomed it waits for as long as it has heartbeats. So loading gives way while more
-	// than manyHandshakes wait. That also leaves each client's patches to be made for a shorter time.
-	manyHandshakes = 256
 	// reviewGap is how often those who are throttled by the node's load look at that again.
 	reviewGap = lateGap
 
@@ -50,9 +48,6 @@ const (
 	mostRetry  = 15 * time.Second
 )
 
-// ErrOverloaded is what an overloaded node tells an arrival.
-var ErrOverloaded = Overloaded(5*time.Second, "this node is too far behind to take more clients")
-
 // Overloaded returns a refusal after which the client waits so long.
 func Overloaded(retry time.Duration, format string, args ...any) *protocol.Error {
 	err := protocol.Errorf(protocol.Overloaded, format, args...)
@@ -62,10 +57,9 @@ func Overloaded(retry time.Duration, format string, args ...any) *protocol.Error
 
 // Node is how the connected clients are doing.
 type Node struct {
-	Late       time.Duration // the longest that their work now waits: for a core, for the engine or for the link
-	Overloaded bool          // they are seconds behind, so nobody is to load
-	Lacks      float64       // how many of its cores it has not had lately although work waited for them
-	Opening    int           // views that are waiting to be opened
+	Late    time.Duration // the longest that their work now waits: for a core, for the engine or for the link
+	Lacks   float64       // how many of its cores it has not had lately although work waited for them
+	Opening int           // views that are waiting to be opened
 }
 
 // Config is what a Controller is made of.
@@ -74,7 +68,7 @@ type Config struct {
 	Loading, Waiting int // the most clients that may do each
 
 	Handshake time.Duration // how long a handshake may wait for its turn
-	MostWait  time.Duration // how long a client may wait to load
+	MostWait  time.Duration // how long a client may wait in a line that stands still
 	Turn      time.Duration // after which a load's turn goes to the next client, if the engine has little to open
 
 	Node func() Node // must be quick, and not call the Controller
@@ -87,6 +81,7 @@ const (
 	load stage = iota
 	hello
 	handshake
+	door
 	stages
 )
 
@@ -101,29 +96,30 @@ type Controller struct {
 	loading took.Histogram         // the turns to load
 
 	mu      sync.Mutex
-	out     [stages]int       // turns
-	waiters [stages]list.List // of *waiter, oldest first
+	out     [stages]int          // turns
+	waiters [hello + 1]list.List // of *waiter, oldest first
 	// again has those who wait to load and whose user has just asked for another turn (place.go).
-	again list.List
-	// further has the handshakes of networks that have more than a few waiting, and stale those of them that are
-	// about to be given up (handshakes.go).
-	further, stale list.List
-	byNetwork      map[netip.Addr]int
-	shookAt        time.Time // when the last handshake fell due
-	review         *time.Timer
-	reviewing      bool
+	again             list.List
+	handshakes, dials strangers
+	byNetwork         map[netip.Addr]int // of both
+	shookAt           time.Time          // when the last handshake fell due
+	review            *time.Timer
+	reviewing         bool
 
-	joining   int           // turns to load whose clients the engine does not have yet
-	crowdedAt time.Time     // when HasCrowd last found one waiting
-	entered   int           // the Places that have not joined
-	behindOwn int           // those of them that wait only for other sockets of their own user
-	loadTime  time.Duration // a running mean of how long a turn to load lasts
+	joining     int           // turns to load whose clients the engine does not have yet
+	dialedLoads int           // of those who wait to load, the ones that came by the door
+	movedAt     time.Time     // when a turn to load was last given
+	crowdedAt   time.Time     // when HasCrowd last found one waiting
+	entered     int           // the Places that have not joined
+	behindOwn   int           // those of them that wait only for other sockets of their own user
+	loadTime    time.Duration // a running mean of how long a turn to load lasts
 }
 
 type waiter struct {
 	stage    stage
 	since    time.Time
-	network  netip.Addr // of a handshake
+	network  netip.Addr // of a stranger
+	conn     *Conn      // of a dial, which has no goroutine to be answered
 	list     *list.List // nil once it has been answered
 	place    *list.Element
 	answered chan struct{}
@@ -142,13 +138,7 @@ func (c *Controller) cores(node Node) float64 { return max(float64(c.cfg.Cores)-
 
 // loadTurns returns how many clients may load at once.
 func (c *Controller) loadTurns(node Node) int {
-	if node.Overloaded {
-		return 0
-	}
 	spare := min(max(strained-node.Late, 0), strained-calm)
-	if c.handshakes() > manyHandshakes {
-		spare = 0
-	}
 	return max(int(time.Duration(c.cfg.Loading)*spare/(strained-calm)), c.leastTurns())
 }
 
@@ -162,7 +152,7 @@ func (c *Controller) wantsLoad(node Node) bool {
 
 // dispatch gives out the turns that are free. The caller owns the lock.
 func (c *Controller) dispatch() {
-	if c.waiters[hello].Len()+c.loads()+c.handshakes() == 0 {
+	if c.waiters[hello].Len()+c.loads()+c.handshakes.len() == 0 {
 		return
 	}
 	node, now := c.cfg.Node(), time.Now()
@@ -170,14 +160,15 @@ func (c *Controller) dispatch() {
 		c.answer(first(&c.waiters[hello]), true)
 	}
 	mayLoad := func(turns int) bool { return c.out[load] < turns && c.loads() > 0 }
-	mayShake := func() bool { return c.out[handshake] < c.quickTurns(node) && c.handshakes() > 0 }
+	mayShake := func() bool { return c.out[handshake] < c.quickTurns(node) && c.handshakes.len() > 0 }
 	for turns := c.loadTurns(node); mayLoad(turns) && c.wantsLoad(node); c.joining++ {
 		c.answer(c.nextLoad(), true)
+		c.movedAt = now
 	}
 	for gap := time.Duration(float64(handshakeGap(node)) / c.cores(node)); mayShake() && now.Sub(c.shookAt) >= gap; {
 		// On several cores, several fall due between two reviews.
 		c.shookAt = now.Add(-min(now.Sub(c.shookAt)-gap, reviewGap-1))
-		c.answer(c.nextHandshake(now), true)
+		c.answer(c.handshakes.next(now), true)
 	}
 	if (mayLoad(c.cfg.Loading) || mayShake()) && !c.reviewing {
 		c.setReview()
@@ -187,7 +178,7 @@ func (c *Controller) dispatch() {
 // handshakeGap returns how far apart handshakes are to begin on each core.
 func handshakeGap(node Node) time.Duration {
 	switch {
-	case node.Overloaded, node.Late >= farBehind:
+	case node.Late >= farBehind:
 		return trickleGap
 	case node.Late >= strained:
 		return lateGap + (trickleGap-lateGap)*(node.Late-strained)/(farBehind-strained)
@@ -211,15 +202,17 @@ func (c *Controller) setReview() {
 func first(l *list.List) *waiter { return l.Front().Value.(*waiter) }
 
 // await takes the lock from its caller, and queues a waiter at one end of a list. It reports whether that had a turn
-// before its deadline, and before gone was closed.
+// before its deadline, and before gone was closed. For a load, the deadline moves on with the line.
 func (c *Controller) await(w *waiter, in *list.List, atFront bool, deadline time.Time, gone <-chan struct{}) bool {
 	w.since, w.list, w.answered = time.Now(), in, make(chan struct{})
 	if w.place = in.PushBack(w); atFront {
 		in.MoveToFront(w.place)
 	}
-	if c.dispatch(); w.list != nil {
-		c.sleep(w.answered, deadline, gone)
-		c.answer(w, false)
+	for c.dispatch(); w.list != nil; {
+		timedOut := c.sleep(w.answered, deadline, gone)
+		if deadline = c.movedAt.Add(c.cfg.MostWait); !timedOut || w.stage != load || !time.Now().Before(deadline) {
+			c.answer(w, false)
+		}
 	}
 	c.mu.Unlock()
 	return w.hasTurn
@@ -227,16 +220,18 @@ func (c *Controller) await(w *waiter, in *list.List, atFront bool, deadline time
 
 // sleep lets go of the lock until one of three things has happened. It takes no context, since deriving one from a socket's
 // would leave 250 bytes with that socket for life.
-func (c *Controller) sleep(woken <-chan struct{}, deadline time.Time, gone <-chan struct{}) {
+func (c *Controller) sleep(woken <-chan struct{}, deadline time.Time, gone <-chan struct{}) (timedOut bool) {
 	c.mu.Unlock()
 	defer c.mu.Lock()
 	timer := time.NewTimer(time.Until(deadline))
 	defer timer.Stop()
 	select {
 	case <-woken:
-	case <-timer.C:
 	case <-gone:
+	case <-timer.C:
+		return true
 	}
+	return false
 }
 
 // answer takes a waiter off its list. Only its first answer counts. The caller owns the lock.
@@ -244,17 +239,21 @@ func (c *Controller) answer(w *waiter, hasTurn bool) {
 	if w.list == nil {
 		return
 	}
-	w.list.Remove(w.place)
-	if w.list = nil; w.stage == handshake {
-		if c.byNetwork[w.network]--; c.byNetwork[w.network] == 0 {
-			delete(c.byNetwork, w.network)
-		}
-	}
+	c.unlist(w)
 	if w.hasTurn = hasTurn; hasTurn {
 		c.out[w.stage]++
 		c.lines[w.stage].Add(time.Since(w.since))
 	}
 	close(w.answered)
+}
+
+func (c *Controller) unlist(w *waiter) {
+	w.list.Remove(w.place)
+	if w.list = nil; w.stage >= handshake {
+		if c.byNetwork[w.network]--; c.byNetwork[w.network] == 0 {
+			delete(c.byNetwork, w.network)
+		}
+	}
 }
 
 func (c *Controller) end(s stage) {
@@ -277,20 +276,20 @@ func (c *Controller) Decode(gone <-chan struct{}, f func()) bool {
 
 // Counts is how many arrivals are at each stage.
 type Counts struct {
-	Handshakes       int // that wait for a turn
-	Waiting, Loading int
+	Dials, Handshakes int // that wait for a turn
+	Waiting, Loading  int
 }
 
 // Counts returns the present ones.
 func (c *Controller) Counts() Counts {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return Counts{Handshakes: c.handshakes(), Waiting: c.entered, Loading: c.out[load]}
+	return Counts{Dials: c.dials.len(), Handshakes: c.handshakes.len(), Waiting: c.entered, Loading: c.out[load]}
 }
 
 // Report adds to a node's counters how long arrivals have waited for each turn, and have taken to load.
 func (c *Controller) Report(stats map[string]int64) {
-	for s, name := range [...]string{load: "load", hello: "hello", handshake: "handshake"} {
+	for s, name := range [...]string{load: "load", hello: "hello", handshake: "handshake", door: "door"} {
 		c.lines[s].Report(stats, "line_"+name)
 	}
 	c.loading.Report(stats, "loading")
@@ -300,7 +299,7 @@ func (c *Controller) Report(stats map[string]int64) {
 func (c *Controller) competing() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.entered - c.behindOwn + c.handshakes()
+	return c.entered - c.behindOwn + c.handshakes.len() + c.dials.len()
 }
 
 // HasCrowd reports whether far more arrivals wait than do at ordinary times.
@@ -315,6 +314,13 @@ func (c *Controller) HasCrowd() bool {
 		return true
 	}
 	return c.out[load] > fewLoading && time.Since(c.crowdedAt) < lastLoads
+}
+
+// IsLong reports whether a further client would have to wait behind a long line. Strangers do not count.
+func (c *Controller) IsLong() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.loads() > LongLine/2
 }
 
 // FirstWait returns how long the first client in the queue has waited to load. Neither strangers nor users who keep asking count.

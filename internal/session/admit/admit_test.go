@@ -48,7 +48,7 @@ func (r *rig) arrive(clients int) {
 }
 
 func (r *rig) arriveAs(user *User) {
-	place, refusal := r.Enter(r.t.Context().Done())
+	place, refusal := r.Enter(r.t.Context().Done(), true)
 	if refusal != nil {
 		r.t.Fatal(refusal)
 	}
@@ -77,12 +77,12 @@ func (r *rig) dial(clients int) {
 func TestArrivalsHaveFewerTurnsAsConnectedClientsAreServedLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		r.become(Node{Overloaded: true})
+		r.become(Node{Late: time.Minute})
 		r.arrive(100)
 		for _, step := range []struct {
 			node  Node
 			turns int
-		}{{Node{Overloaded: true}, 0}, {Node{Late: time.Second}, 4}, {Node{Late: (calm + strained) / 2}, 16}, {Node{Late: calm}, 32}} {
+		}{{Node{Late: time.Minute}, 4}, {Node{Late: strained}, 4}, {Node{Late: (calm + strained) / 2}, 16}, {Node{Late: calm}, 32}} {
 			if r.become(step.node); len(r.loading) != step.turns {
 				t.Errorf("at %+v, %d are loading, want %d", step.node, len(r.loading), step.turns)
 			}
@@ -114,7 +114,7 @@ func TestAFurtherTurnWaitsUntilTheEngineHasTheLastClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		for range 10 {
-			place, _ := r.Enter(t.Context().Done())
+			place, _ := r.Enter(t.Context().Done(), true)
 			go func() {
 				if place.Approach(new(User)) == nil && place.Load() == nil {
 					r.loading <- place
@@ -133,24 +133,21 @@ func TestAFurtherTurnWaitsUntilTheEngineHasTheLastClient(t *testing.T) {
 	})
 }
 
-func TestACrowdsHandshakesComeBeforeItsLoading(t *testing.T) {
+func TestNoNumberOfHandshakesTakesTurnsFromLoading(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		r.Handshake(netip.Addr{}) // so that the others have to wait
+		defer r.EndHandshake()
 		r.dial(1000)
-		if r.arrive(100); len(r.loading) != 4 {
-			t.Errorf("%d are loading while dials are about to time out", len(r.loading))
-		}
-		r.EndHandshake()
-		if synctest.Wait(); r.shaken.Load() != 1000 || len(r.loading) != 32 {
-			t.Errorf("%d were begun beside a line, and %d are loading", r.shaken.Load(), len(r.loading))
+		if r.arrive(100); len(r.loading) != 32 {
+			t.Errorf("%d are loading", len(r.loading))
 		}
 	})
 }
 
 func TestAStrainedNodeSpendsLittleOnHandshakesHoweverLongTheyWait(t *testing.T) {
 	for node, gap := range map[Node]time.Duration{
-		{Late: strained}: lateGap, {Late: strained + (farBehind-strained)/3}: 2 * lateGap, {Late: time.Second}: trickleGap, {Overloaded: true}: trickleGap,
+		{Late: strained}: lateGap, {Late: strained + (farBehind-strained)/3}: 2 * lateGap, {Late: time.Second}: trickleGap,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newRig(t)
@@ -180,11 +177,11 @@ func TestHandshakesShareOnlyTheCoresThatTheNodeGets(t *testing.T) {
 		})
 		return paced, atOnce
 	}
-	paced, atOnce := begun(8, Node{Overloaded: true, Lacks: 6})
-	if onTwo, atOnceOnTwo := begun(2, Node{Overloaded: true}); paced != onTwo || atOnce != atOnceOnTwo {
+	paced, atOnce := begun(8, Node{Late: farBehind, Lacks: 6})
+	if onTwo, atOnceOnTwo := begun(2, Node{Late: farBehind}); paced != onTwo || atOnce != atOnceOnTwo {
 		t.Errorf("%d were begun, %d at a time, and on two cores %d and %d", paced, atOnce, onTwo, atOnceOnTwo)
 	}
-	if onEight, _ := begun(8, Node{Overloaded: true}); onEight < 4*(paced-1) {
+	if onEight, _ := begun(8, Node{Late: farBehind}); onEight < 4*(paced-1) {
 		t.Errorf("%d were begun on eight cores, and %d on two", onEight, paced)
 	}
 }
@@ -232,7 +229,7 @@ func TestAUsersSocketThatGivesUpLosesNoPlace(t *testing.T) {
 		for i := range ForUser + 2 {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(i)*time.Second)
 			defer cancel()
-			place, _ := r.Enter(ctx.Done())
+			place, _ := r.Enter(ctx.Done(), true)
 			if places = append(places, place); i < ForUser {
 				_ = place.Approach(user) // the count below shows it
 			} else {
@@ -259,20 +256,26 @@ func TestAUsersSocketThatGivesUpLosesNoPlace(t *testing.T) {
 func TestAFullLineSaysWhenHalfOfItWillHaveGone(t *testing.T) {
 	r := newRig(t, func(c *Config) { c.Loading, c.Waiting = 2, 3 })
 	r.entered, r.out[load], r.loadTime = 3, 2, 4*time.Second
-	if _, refusal := r.Enter(r.t.Context().Done()); refusal == nil || refusal.RetryMS != 3000 {
+	if _, refusal := r.Enter(r.t.Context().Done(), true); refusal == nil || refusal.RetryMS != 3000 {
 		t.Errorf("with a line of 6 s: %+v", refusal)
 	}
 }
 
-func TestALineThatStandsStillForWantOfTimeTakesNobody(t *testing.T) {
+func TestAClientKeepsItsPlaceForAsLongAsTheLineMoves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, func(c *Config) { c.Loading = 1 })
-		r.arrive(2)
-		time.Sleep(r.cfg.MostWait/2 + time.Second)
-		r.arrive(1) // the node has time to spare
-		r.become(Node{Late: strained})
-		if _, refusal := r.Enter(r.t.Context().Done()); refusal == nil || refusal.RetryMS == 0 {
-			t.Errorf("it was told %+v", refusal)
+		r.become(Node{Late: time.Minute})
+		r.arrive(20)
+		for range 15 {
+			time.Sleep(r.cfg.MostWait - time.Second)
+			(<-r.loading).Loaded()
+			r.arrive(1)
+		}
+		if waiting := r.Counts().Waiting; waiting != 19 {
+			t.Errorf("%d are left in a line that moves", waiting)
+		}
+		if time.Sleep(r.cfg.MostWait + time.Second); r.Counts().Waiting > 0 {
+			t.Errorf("%d are left in a line that stands still", r.Counts().Waiting)
 		}
 	})
 }

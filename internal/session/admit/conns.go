@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -17,14 +18,19 @@ const MaxUnauthenticated = 4096
 
 // Conns counts connections, so that the process never runs out of files. A connection is unauthenticated until it
 // has shown a good token. When there is no room, the oldest unauthenticated connection is closed, so connections that
-// stay silent cannot keep clients out. Before that, a connection that is idle between HTTP requests is closed.
+// stay silent cannot keep clients out. Before that, a connection that is idle between HTTP requests is closed, or else
+// a dial that waits at the door, which has cost nothing yet.
 type Conns struct {
 	// Yield, if set, closes a connection that can be spared, and reports whether there was one. It is set before the first comes.
 	Yield func() bool
+	// ShedDial, likewise, is that of the Controller.
+	ShedDial func(waited time.Duration) bool
 
 	limit    int
 	patience time.Duration
 	freed    chan struct{} // signalled when there may be room
+	probers  probers
+	gaveUp   atomic.Int64 // dials that were closed at the door
 
 	mu              sync.Mutex
 	open            map[*Conn]struct{}
@@ -42,6 +48,7 @@ func NewConns(limit int, patience time.Duration) *Conns {
 	return &Conns{
 		limit: limit, patience: patience, freed: make(chan struct{}, 1),
 		open: map[*Conn]struct{}{}, strangers: map[netip.Addr]*list.List{},
+		probers: probers{known: map[netip.Addr][]prober{}},
 	}
 }
 
@@ -61,6 +68,10 @@ func (l *Conns) makeRoom() time.Duration {
 		_ = front.Value.(*Conn).Close()
 		return l.makeRoom()
 	}
+	if l.mu.Unlock(); full && l.ShedDial != nil && l.ShedDial(l.patience) {
+		return 0
+	}
+	l.mu.Lock()
 	wait := l.patience
 	var oldest *Conn
 	if front := l.unauthenticated.Front(); front != nil {
@@ -69,7 +80,7 @@ func (l *Conns) makeRoom() time.Duration {
 	}
 	if wait > 0 {
 		l.mu.Unlock()
-		return wait
+		return min(wait, l.patience/8) // a dial at the door may be old enough sooner
 	}
 	l.evicted++
 	l.mu.Unlock()
@@ -84,6 +95,18 @@ func (l *Conns) enter(conn Stream) *Conn {
 	c.pending = l.unauthenticated.PushBack(c)
 	return c
 }
+
+// awaitToken counts a dial that has been let in as unauthenticated again, from now.
+func (l *Conns) awaitToken(c *Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, open := l.open[c]; open {
+		c.accepted, c.pending = time.Now(), l.unauthenticated.PushBack(c)
+	}
+}
+
+// GaveUp returns how many dials have left the door without a turn.
+func (l *Conns) GaveUp() int64 { return l.gaveUp.Load() }
 
 // add is called with the lock.
 func (l *Conns) add(c *Conn) *Conn {
@@ -247,7 +270,29 @@ type Conn struct {
 	accepted  time.Time
 	pending   *list.Element // its place in one of the limiter's lists, or nil; guarded by limiter.mu
 	inProcess bool
-	network   netip.Addr // of a stranger
+	// Waited says that it came by the door, and did not pass that.
+	Waited  bool
+	unread  uint8 // of the opening
+	opening opening
+	network netip.Addr
+}
+
+// Network returns the one with which the connection shares the turns for handshakes. Probes have one of their own.
+func (c *Conn) Network() netip.Addr {
+	if !c.Waited {
+		return netip.Addr{}
+	}
+	return c.network
+}
+
+// Read begins with what the door has read.
+func (c *Conn) Read(into []byte) (int, error) {
+	if c.unread == 0 {
+		return c.Stream.Read(into)
+	}
+	n := copy(into, c.opening[len(c.opening)-int(c.unread):])
+	c.unread -= uint8(n)
+	return n, nil
 }
 
 // Close also frees the connection's place.

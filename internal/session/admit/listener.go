@@ -3,6 +3,7 @@ package admit
 import (
 	"net"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -11,8 +12,9 @@ import (
 
 const (
 	// framesForArrival is about what a connection costs the link besides its frames, which are paced like any others: the
-	// handshakes of TCP, TLS and WebSocket, their acknowledgements, and the close.
-	framesForArrival = 8
+	// handshakes of TCP, TLS and WebSocket, their acknowledgements, and the close. One that gets no further than the door
+	// costs framesForDial.
+	framesForArrival, framesForDial = 8, 3
 	// leastFreeShare of the link goes to arrivals even when the clients that are there use it all.
 	leastFreeShare = 0.25
 	arrivalSlack   = 100 * time.Millisecond
@@ -29,11 +31,6 @@ const (
 // Link returns how many frames a second the node's link carries, and the share of that which its clients use.
 type Link func() (frames, used float64)
 
-// Listen returns the connections of a TCP listener as each has room, until closed is. Each is a *Conn.
-func Listen(l net.Listener, conns *Conns, link Link, closed <-chan struct{}) net.Listener {
-	return &listener{Listener: &pacedListener{Listener: l, link: link, paced: conns.notePaced}, limiter: conns, closed: closed}
-}
-
 // pacedListener takes connections no faster than the link has room for them. Otherwise the clients of a dead machine
 // crowd out the heartbeats of those that are here, which then leave and come back too, until nobody is served.
 //
@@ -43,6 +40,8 @@ type pacedListener struct {
 	net.Listener
 	link  Link
 	paced func() // is told of each wait
+
+	letIn atomic.Int64 // the connections that have got further, and have yet to be paid for
 
 	paidTo   time.Time
 	sized    time.Time // when the backlog was
@@ -68,13 +67,21 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 		l.paidTo = earliest
 	}
 	free := max(1-crowding, leastFreeShare)
-	each := time.Duration(float64(framesForArrival*time.Second) / (rate * free))
-	l.paidTo = l.paidTo.Add(each)
+	frame := float64(time.Second) / (rate * free)
+	each := time.Duration(framesForArrival * frame)
+	l.paidTo = l.paidTo.Add(time.Duration(float64(framesForDial+(framesForArrival-framesForDial)*l.letIn.Swap(0)) * frame))
 	if now.Sub(l.sized) >= backlogTime/10 {
 		l.sized = now
 		l.setBacklog(max(int(backlogTime/each), 128))
 	}
 	return conn, nil
+}
+
+// noteLetIn has a connection's handshakes paid for. Any goroutine may call it.
+func (l *pacedListener) noteLetIn(conn net.Conn) {
+	if !IsLoopback(conn) {
+		l.letIn.Add(1)
+	}
 }
 
 func (l *pacedListener) setBacklog(length int) {

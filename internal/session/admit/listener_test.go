@@ -22,6 +22,7 @@ func TestArrivalsGetWhatTheLinkHasFree(t *testing.T) {
 		for {
 			before := time.Now()
 			l.paidTo = before
+			l.letIn.Store(1)
 			_, _ = l.Accept()
 			if time.Since(before) < arrivalSlack { // or it has forgiven some of the past
 				return l.paidTo.Sub(before)
@@ -42,7 +43,8 @@ func TestACrowdIsSeenWhileItWaitsInTheKernel(t *testing.T) {
 		accept := func(gap time.Duration) bool {
 			for range 1000 {
 				time.Sleep(gap)
-				_, _ = l.Accept()
+				conn, _ := l.Accept()
+				l.noteLetIn(conn)
 			}
 			return conns.HasCrowd()
 		}

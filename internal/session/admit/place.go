@@ -23,9 +23,9 @@ type User struct {
 // Place is one client's way through the queue. Its owner calls Approach, then Load, and in any case Leave. From Approach
 // on, somebody must call Loaded.
 type Place struct {
-	c        *Controller
-	gone     <-chan struct{} // closed with the socket
-	deadline time.Time       // set by Approach
+	c      *Controller
+	gone   <-chan struct{} // closed with the socket
+	dialed bool
 
 	// The Controller's lock guards the rest.
 	user     *User     // while it has one of that user's places
@@ -35,20 +35,17 @@ type Place struct {
 	returned bool // it has had a turn, and stepped aside
 }
 
-// Enter counts a client as waiting, or tells it to come back.
+// Enter counts a client as waiting, or tells it to come back. It takes whether the client has just come by the door.
 //
-// A client that waits costs far less than one that dials again. So it is turned away only if the queue is full, or if
-// the node has no time to spare and the first in the queue has used up half of its patience.
-func (c *Controller) Enter(gone <-chan struct{}) (*Place, *protocol.Error) {
+// A client that waits costs far less than one that dials again. So it is turned away only if the queue is full.
+func (c *Controller) Enter(gone <-chan struct{}, dialed bool) (*Place, *protocol.Error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	queue := &c.waiters[load]
-	hopeless := queue.Len() > 0 && time.Since(first(queue).since) > c.cfg.MostWait/2 && c.cfg.Node().Late > calm
-	if c.entered >= c.cfg.Waiting || hopeless {
+	if c.entered >= c.cfg.Waiting {
 		return nil, c.refusal()
 	}
 	c.entered++
-	return &Place{c: c, gone: gone}, nil
+	return &Place{c: c, gone: gone, dialed: dialed}, nil
 }
 
 // Leave ends the client's wait, once the engine has it or never will. Its turn lasts until Loaded.
@@ -75,26 +72,22 @@ func (c *Controller) Refusal() *protocol.Error {
 }
 
 func (c *Controller) refusal() *protocol.Error {
-	node := c.cfg.Node()
-	if node.Overloaded {
-		return ErrOverloaded
-	}
 	queue := time.Duration(c.entered) * c.loadTime / time.Duration(max(c.out[load], 1))
 	return Overloaded(min(max(queue/2, LeastRetry), mostRetry), "%d clients are waiting for this node", c.entered)
 }
 
-// Approach waits for one of the user's places. The client's patience counts from here.
+// Approach waits for one of the user's places.
 func (p *Place) Approach(user *User) *protocol.Error {
 	c := p.c
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if p.deadline = time.Now().Add(c.cfg.MostWait); user.places < ForUser {
+	if user.places < ForUser {
 		user.places, p.user = user.places+1, user
 		return nil
 	}
 	handed := make(chan struct{})
 	user.waiting, c.behindOwn = append(user.waiting, handed), c.behindOwn+1
-	c.sleep(handed, p.deadline, p.gone)
+	c.sleep(handed, time.Now().Add(c.cfg.MostWait), p.gone)
 	c.behindOwn--
 	if i := slices.Index(user.waiting, handed); i >= 0 {
 		user.waiting = slices.Delete(user.waiting, i, i+1)
@@ -116,11 +109,18 @@ func (p *Place) Load() *protocol.Error {
 		}
 		p.user.asked = time.Now()
 	}
-	if !c.await(&waiter{stage: load}, queue, p.returned, p.deadline, p.gone) {
-		return c.Refusal()
+	if p.dialed {
+		c.dialedLoads++
 	}
+	hasTurn := c.await(&waiter{stage: load}, queue, p.returned, time.Now().Add(c.cfg.MostWait), p.gone)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if p.dialed {
+		c.dialedLoads--
+	}
+	if !hasTurn {
+		return c.refusal()
+	}
 	p.joining, p.began, p.overdue = true, time.Now(), time.AfterFunc(c.cfg.Turn, p.review)
 	return nil
 }

@@ -2,6 +2,9 @@
 // share (balance.go), some of those that wait for it (surplus.go), and all when it is in trouble that the others are
 // not in (health.go), if need be gradually (relieve.go).
 //
+// Moving a client makes no time. So for load, one is sent only to a node that has time, which is one that has not lately been busy:
+// late with its own work, or behind a long line. How far behind Postgres a node is shows a fault, and no load.
+//
 // Nodes need not agree: each decides alone, from the loads that it has heard lately, and errs towards moving nobody.
 // But for Relieve, the package is pure. One goroutine at a time may use each of its types.
 package balance
@@ -24,44 +27,48 @@ const (
 	// most maxIntake clients, by all other nodes together, and none while longQueue clients wait for it.
 	maxIntake, longQueue = 400, 200
 
+	// A node that is busy in so many rounds in a row has not just met a burst or a collection.
+	lastingRounds = 3
+
 	leastStep      = 10 // clients in a round, if so many should go
 	maxStepDivisor = 50 // otherwise a round moves at most one client in so many
 )
 
 // Load is what a node tells the others.
 type Load struct {
-	Node     string `json:"node"`
-	Name     string `json:"name,omitempty"`     // as operators know it
-	PeerURL  string `json:"peer_url,omitempty"` // where other nodes can ask for its Health
-	Leaving  bool   `json:"leaving,omitempty"`  // it is draining
-	Host     string `json:"host,omitempty"`     // its advertised address
-	Machine  string `json:"machine,omitempty"`  // nodes that have the same one may die together
-	Clients  int    `json:"clients"`
-	Limit    int    `json:"limit,omitempty"`    // the most that it may have
-	Pace     int    `json:"pace,omitempty"`     // the writes a second that it has made in bursts lately, if it has had any
-	Waiting  int    `json:"waiting,omitempty"`  // of its clients, to be loaded
-	Strained bool   `json:"strained,omitempty"` // it can hardly serve the clients that it has
-	HasCopy  bool   `json:"has_copy,omitempty"` // it can serve clients, if perhaps not well
-	Open     bool   `json:"open"`               // it is ready, fresh and not draining
-
-	Behind time.Duration `json:"behind_ns,omitempty"` // a running mean
-	Yields float64       `json:"yields,omitempty"`    // the part of an equal share that it leaves to others, for being slow
+	Node    string `json:"node"`
+	Name    string `json:"name,omitempty"`     // as operators know it
+	PeerURL string `json:"peer_url,omitempty"` // where other nodes can ask for its Health
+	Leaving bool   `json:"leaving,omitempty"`  // it is draining
+	Host    string `json:"host,omitempty"`     // its advertised address
+	Machine string `json:"machine,omitempty"`  // nodes that have the same one may die together
+	Clients int    `json:"clients"`
+	Limit   int    `json:"limit,omitempty"`    // the most that it may have
+	Waiting int    `json:"waiting,omitempty"`  // of its clients, to be loaded
+	Busy    bool   `json:"strained,omitempty"` // as Fitness.Busy says
+	HasCopy bool   `json:"has_copy,omitempty"` // it can serve clients, if perhaps not well
+	Open    bool   `json:"open"`               // it is ready, fresh and not draining
 }
 
 // room returns how many more clients the node may be sent.
 func (l Load) room() int { return int(full*float64(l.Limit)) - l.Clients }
 
+// hasTime reports whether the node may be sent clients for load.
+func (l Load) hasTime() bool { return !l.Busy && l.Waiting <= longQueue }
+
 // IsNews reports whether the others should hear of a load before the next round, given the one that they know.
 func (l Load) IsNews(told Load) bool {
 	differ := func(a, b int) bool { return max(a-b, b-a) > longQueue }
 	return l.Node != told.Node || l.Open != told.Open || l.HasCopy != told.HasCopy || l.Leaving != told.Leaving ||
-		differ(l.Clients, told.Clients) || differ(l.Waiting, told.Waiting)
+		l.Busy != told.Busy || differ(l.Clients, told.Clients) || differ(l.Waiting, told.Waiting)
 }
 
 // Peers is one node's knowledge of the others.
 type Peers struct {
 	heard  map[string]report
 	before int // this node's clients in the last round
+
+	busyRounds int // in a row
 
 	uneven time.Time // since when this node has had far too many; zero if it has not
 	target Load      // the emptiest node, as it stood when clients were last sent to it
@@ -111,13 +118,23 @@ func (p *Peers) Plan(mine Load, steered int, now time.Time) Plan {
 	oldest := now.Add(-forgetAfter * p.Gap())
 	maps.DeleteFunc(p.heard, func(_ string, r report) bool { return r.at.Before(oldest) })
 
+	if p.busyRounds++; !mine.Busy {
+		p.busyRounds = 0
+	}
+	// A node cannot know what its host or its neighbours will leave it. While that is too little, it takes as few as it can.
+	if p.busyRounds >= lastingRounds && mine.Open {
+		return Plan{Steer: maxIntake * len(p.belowShare(mine, now).hosts) / (len(p.heard) + 1)}
+	}
+
 	shares := p.shares(mine)
 	emptiest, nodes := mine, 1
 	for _, r := range p.heard {
 		if !r.Open {
 			continue
 		}
-		nodes++
+		if nodes++; r.Busy && shares.deficit(r.Load) > 0 { // it may have few because it can bear no more
+			p.uneven = time.Time{}
+		}
 		if shares.deficit(r.Load) > shares.deficit(emptiest) {
 			emptiest = r.Load
 		}
@@ -126,7 +143,6 @@ func (p *Peers) Plan(mine Load, steered int, now time.Time) Plan {
 	clients := min(mine.Clients, p.before)
 	p.before = mine.Clients
 	excess, deficit := clients-shares.of(mine), shares.deficit(emptiest)
-	// A slow node keeps the clients that it has, as long as they are no more than the others'.
 	if !mine.Open || min(excess+deficit, clients-emptiest.Clients) <= clients/10+randomSpread(clients) {
 		p.uneven = time.Time{}
 	} else if p.uneven.IsZero() {

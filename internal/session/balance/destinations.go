@@ -5,9 +5,6 @@ import "time"
 const (
 	// drainBias is how many times as many of a draining node's clients go to an empty node as to a full one.
 	drainBias = 3
-	// An arriving client is sent on if this node's queue takes shorterBy times as long as another's would, with
-	// queueMargin more clients in that one.
-	shorterBy, queueMargin = 1.5, 400
 	// nearlyFull is the part of its limit from which a node may soon have to turn clients away.
 	nearlyFull = 0.95
 	// full is the part of its limit beyond which a node is sent no clients, however short its queue.
@@ -16,56 +13,39 @@ const (
 
 // Destinations is the other nodes that can take clients, each weighted by how many. It does not change once it is made.
 type Destinations struct {
+	// HaveTime says that clients may be sent there for load, and not only because this node cannot have them.
+	HaveTime bool
+
 	hosts []string
 	upTo  []int // the capacity of this node and of all before it
 }
 
-// Destinations returns where this node's clients should go. As a rule that is to the nodes that have less than their
-// share. But when a dead machine's clients come, every node has a queue, and the shortest is best. A node that is full
-// names those that have sockets left.
+// Destinations returns where this node's clients should go. As a rule that is to the nodes that have time, and less than their
+// share. If there is none, a client that cannot stay is sent to those that have sockets left.
 func (p *Peers) Destinations(mine Load, now time.Time) Destinations {
-	if to := p.shorterQueues(mine, now); to.capacity() > 0 {
-		return to
-	}
-	if mine.Limit == 0 || float64(mine.Clients) < nearlyFull*float64(mine.Limit) {
-		if to := p.belowShare(mine, now); to.capacity() > 0 {
-			return to
-		}
+	below := p.belowShare(mine, now)
+	if below.HaveTime = below.capacity() > 0; below.HaveTime {
+		return below
 	}
 	return p.destinations(mine, now, func(l Load) int { return l.Limit - l.Clients })
 }
 
-// Overflow returns how many arrivals should go on to a shorter queue before the next report. A dead machine's clients
-// divide themselves equally, but the last is served only when the slowest node is through.
-func (p *Peers) Overflow(mine Load, now time.Time) int {
-	return p.shorterQueues(mine, now).capacity() / (len(p.heard) + 1)
-}
-
-func (p *Peers) shorterQueues(mine Load, now time.Time) Destinations {
-	return p.destinations(mine, now, func(l Load) int {
-		theirs := shorterBy * float64(l.Waiting+queueMargin)
-		if mine.Pace > 0 && l.Pace > 0 { // which stands for the machine's speed; a mean of load times swings tenfold
-			theirs *= float64(mine.Pace) / float64(l.Pace)
-		}
-		if float64(mine.Waiting) < max(theirs, longQueue) {
-			return 0
-		}
-		return min(l.room(), mine.Waiting)
-	})
-}
-
-// belowShare gives every other node some capacity if this one is not open. Its clients then leave faster than a few
-// nodes could load them.
+// belowShare gives every node that has time some capacity if this one is busy, or not open. Its clients then leave faster than
+// a few nodes could load them.
 func (p *Peers) belowShare(mine Load, now time.Time) Destinations {
 	shares := p.shares(mine)
 	return p.destinations(mine, now, func(l Load) int {
+		capacity := shares.deficit(l)
 		switch {
-		case l.Strained || l.Waiting > longQueue:
+		case !l.hasTime():
 			return 0
-		case mine.Open:
-			return shares.deficit(l)
+		case !mine.Open || !mine.hasTime():
+			capacity += shares.of(l) / (drainBias - 1)
 		}
-		return shares.deficit(l) + shares.of(l)/(drainBias-1)
+		if l.Limit > 0 {
+			return min(capacity, l.room())
+		}
+		return capacity
 	})
 }
 

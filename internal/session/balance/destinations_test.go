@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestClientsAreSentWhereThereIsRoomAndNoLine(t *testing.T) {
@@ -11,7 +12,7 @@ func TestClientsAreSentWhereThereIsRoomAndNoLine(t *testing.T) {
 	for _, load := range []Load{
 		{Host: "empty", Open: true}, {Host: "half", Clients: 300, Open: true}, {Host: "full", Clients: 600, Open: true},
 		{Host: "swamped", Clients: 300, Waiting: 300, Open: true}, {Host: "closed"},
-		{Host: "strained", Clients: 600, Strained: true, Open: true},
+		{Host: "busy", Clients: 600, Busy: true, Open: true},
 	} {
 		load.Node = load.Host
 		peers.Hear(load, start)
@@ -55,19 +56,22 @@ func TestALoadBalancerIsNotNamed(t *testing.T) {
 	}
 }
 
-func TestACrowdIsSentOnFromASlowNodeOnly(t *testing.T) {
-	peers := New()
-	for host, clients := range map[string]int{"quick": 15_000, "full": 17_700} {
-		load := Load{Node: host, Host: host, Clients: clients, Limit: 17_700, Waiting: 2000, Pace: 45_000, Open: true}
-		peers.Hear(load, start)
-	}
-	mine := Load{Clients: 15_000, Limit: 17_700, Waiting: 2400, Pace: 45_000}
-	if n := peers.Overflow(mine, start); n > 0 {
-		t.Errorf("a node like the others sends %d on", n)
-	}
-	mine.Pace = 18_000
-	if to := peers.Destinations(mine, start); peers.Overflow(mine, start) == 0 || to.Pick(0) != "quick" || to.Pick(0.999) != "quick" {
-		t.Errorf("a slow one sends %d to %+v", peers.Overflow(mine, start), to)
+func TestForLoadNobodyIsSentToANodeThatHasNoTime(t *testing.T) {
+	for other, hasTime := range map[Load]bool{{Busy: true}: false, {Waiting: 2 * longQueue}: false, {}: true} {
+		other.Node, other.Host, other.Clients, other.Limit, other.Open, other.HasCopy = "b", "b", 1000, 17_700, true, true
+		for _, busy := range []bool{false, true} {
+			peers, steered, sentOn := New(), 0, 0
+			mine := Load{Clients: 9000, Limit: 17_700, Waiting: 4000, Busy: busy, Open: true, HasCopy: true}
+			for now := start; now.Sub(start) < time.Minute; now = now.Add(peers.Gap()) {
+				peers.Hear(other, now)
+				plan := peers.Plan(mine, 0, now)
+				steered += plan.Steer + plan.Shed
+				peers.SendSurplus(mine, now, func(most int) int { sentOn += most; return most })
+			}
+			if to := peers.Destinations(mine, start); steered > 0 != hasTime || sentOn > 0 != hasTime || to.HaveTime != hasTime {
+				t.Errorf("beside %+v, %d were steered and %d sent on, to %+v", other, steered, sentOn, to)
+			}
+		}
 	}
 }
 
@@ -76,8 +80,8 @@ func TestNobodyIsSentToANodeThatHasFallenSilent(t *testing.T) {
 	peers.Hear(Load{Node: "dead", Host: "dead", Clients: 13_000, Limit: 17_700, Open: true}, start)
 	peers.Hear(Load{Node: "b", Host: "b", Clients: 15_000, Limit: 17_700, Waiting: 2000, Open: true}, later)
 	mine := Load{Clients: 15_000, Limit: 17_700, Waiting: 2000, Open: true}
-	if n, to := peers.Overflow(mine, later), peers.Destinations(mine, later); n > 0 || slices.Contains(to.hosts, "dead") {
-		t.Errorf("%d are sent to %v", n, to.hosts)
+	if to := peers.Destinations(mine, later); slices.Contains(to.hosts, "dead") {
+		t.Errorf("clients are sent to %v", to.hosts)
 	}
 }
 

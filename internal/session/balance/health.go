@@ -25,10 +25,8 @@ const (
 	briefPatience = 2 * time.Second
 	// A node that is unfit again within relapseWithin has not really caught up, and is not given briefPatience anew.
 	relapseWithin = 5 * time.Second
-	// busyPatience is how long it keeps them if the fresh nodes are busy too, as they are after the death of a machine.
-	// Each client that it sent away would only join their queues. One that has not caught up by then, while most others
-	// have, has more clients than it can serve.
-	busyPatience = 10 * time.Second
+	// A node that is behind and hears no tailer may only be too busy for that, if it has been busy within busyExcuse.
+	busyExcuse = 10 * time.Second
 	// repairPatience is how long a node keeps its clients while it has yet to cross a gap that another has crossed. Every node
 	// has to, and they do not all end at once. It leaves time to move the clients within the 30 s in which they must converge.
 	repairPatience = 20 * time.Second
@@ -56,7 +54,7 @@ func (h Health) Calm() bool { return h.CalmFor >= settledAfter }
 type Vitals struct {
 	Serving      bool          // it has a copy that has caught up once, and is not draining
 	Behind       time.Duration // the age of that copy's latest commit
-	Busy         bool          // it or its machine is short of processor time, or a crowd of clients is arriving
+	Busy         bool          // its own work is late, or its line is long
 	Stuck        bool          // it gets no commits, or finishes no tasks
 	HearsTailer  bool          // so new commits come as far as its process
 	Repairing    bool          // it has met a gap in the log, and has yet to cross it
@@ -79,8 +77,8 @@ type Verdict struct {
 // nodes are when Postgres or the log stalls, and moving clients then only adds to the trouble. So a node in trouble
 // asks others how they are, and is unfit once they show that the trouble is its own:
 //
-//   - It is stale while another is fresh. If it has a gap to cross, it keeps its clients for a bounded time. If it is busy, it
-//     keeps them for as long as most nodes are stale and none has time to spare: moving clients makes no time.
+//   - It is stale while another is fresh. If it has a gap to cross, it keeps its clients for a bounded time. If it is only slow,
+//     it is fit for as long as no other has time to spare: moving clients makes no time.
 //   - It does not reach Postgres while at least half of the others do.
 //   - It reaches nothing at all.
 //
@@ -95,9 +93,9 @@ type Fitness struct {
 	outrun                    time.Time     // when another node was first found fresh past that gap; zero once this one is
 	answers                   []answer      // the latest of each node, if that is no older than verdictLasts
 
-	verdict       Verdict
-	first, judged time.Time // when the node was first and last found to be unfit, without a break
-	troubled      time.Time // like first, but over any breaks of less than relapseWithin
+	verdict  Verdict
+	judged   time.Time // when the node was last found to be unfit
+	troubled time.Time // when it first was, over any breaks of less than relapseWithin
 }
 
 type answer struct {
@@ -188,6 +186,9 @@ func (f *Fitness) Hear(other Health, now time.Time) {
 	f.allowForGap(now)
 }
 
+// Busy reports whether the node has been short of time lately.
+func (f *Fitness) Busy(now time.Time) bool { return now.Sub(f.busyAt) < settledAfter }
+
 // Health returns what to tell a node that asks.
 func (f *Fitness) Health(node string, now time.Time) Health {
 	since := func(t time.Time) time.Duration {
@@ -222,13 +223,13 @@ func (f *Fitness) Compare(other Health, now time.Time) (better bool) {
 	switch behind := f.mine.Behind.Round(100 * time.Millisecond); {
 	case !other.fresh():
 		return false
-	case f.lags() && (f.isBroken() || now.Sub(f.busyAt) > busyPatience):
+	case f.lags() && (f.isBroken() || !f.mine.HearsTailer && now.Sub(f.busyAt) > busyExcuse):
 		f.judge(now, true, fmt.Sprintf("it is %v behind, while another node is fresh", behind))
 	case f.mine.unwritable() && f.spared(other) && f.most(f.spared): // an overloaded Postgres still answers a few in time
 		f.judge(now, true, "it cannot reach Postgres, while another node can")
-	case f.lags():
-		f.judge(now, false, fmt.Sprintf("it is so busy that it is %v behind, while another node is fresh", behind))
-		if f.outOfPatience(now) {
+	case f.lags() && other.Calm():
+		f.judge(now, false, fmt.Sprintf("it is so busy that it is %v behind, while another node has time", behind))
+		if now.Sub(f.troubled) >= briefPatience {
 			f.verdict.HandOver, f.verdict.Gradual = true, true
 		}
 	default:
@@ -242,15 +243,7 @@ func (f *Fitness) isBroken() bool {
 	return f.mine.Stuck && (!f.mine.HearsTailer || f.most(Health.fresh))
 }
 
-// outOfPatience goes by all recent answers, so that a busy node's does not undo the verdict that a calm node's has led to.
-func (f *Fitness) outOfPatience(now time.Time) bool {
-	return f.anotherIsCalm() && now.Sub(f.troubled) >= briefPatience || f.most(Health.fresh) && now.Sub(f.first) >= busyPatience
-}
-
 func (f *Fitness) judge(now time.Time, handOver bool, reason string) {
-	if f.verdict.Reason == "" {
-		f.first = now
-	}
 	if now.Sub(f.judged) >= relapseWithin {
 		f.troubled = now
 	}
@@ -269,6 +262,9 @@ func (f *Fitness) NobodyAnswered(now time.Time) {
 func (f *Fitness) Verdict() Verdict {
 	if f.verdict.Reason == "" && f.mine.Serving && f.mine.stale() && f.repairLag > 0 && f.anotherIsFresh() {
 		return Verdict{Reason: fmt.Sprintf("it is %v behind after a lost slot, while another node is fresh", f.mine.Behind.Round(time.Second))}
+	}
+	if f.verdict.Gradual && !f.anotherIsCalm() {
+		return Verdict{Reason: f.verdict.Reason}
 	}
 	return f.verdict
 }

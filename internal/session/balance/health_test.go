@@ -2,6 +2,7 @@ package balance
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -83,24 +84,65 @@ func TestABusyNodeTakesNoClientsButKeepsItsOwnWhileItCatchesUp(t *testing.T) {
 	const unfitAt = 12100 * time.Millisecond
 	busy := func(stuckAt, end time.Duration) course {
 		return func(t time.Duration) Vitals {
-			return Vitals{Serving: true, Behind: lostUntil(end, t), Busy: t < unfitAt, Stuck: t >= stuckAt}
+			return Vitals{Serving: true, Behind: lostUntil(end, t), Busy: t < unfitAt, Stuck: t >= stuckAt, HearsTailer: true}
 		}
 	}
 	withoutPostgres := func(t time.Duration) Vitals {
 		return Vitals{Serving: true, Behind: lostUntil(time.Hour, t), PostgresLost: lostUntil(time.Hour, t), Busy: true}
 	}
+	deaf := func(t time.Duration) Vitals {
+		return Vitals{Serving: true, Behind: lostUntil(time.Hour, t), Busy: t < unfitAt}
+	}
+	const never = time.Hour
 	for name, c := range map[string]struct {
-		mine       course
-		handOverAt time.Duration
+		mine, peers         course
+		unfitAt, handOverAt time.Duration
 	}{
-		"catches up":                 {busy(time.Hour, 20*time.Second), 0},
-		"never catches up":           {busy(time.Hour, time.Hour), unfitAt + busyPatience},
-		"gets stuck":                 {busy(15*time.Second, time.Hour), 15 * time.Second},
-		"also cannot reach Postgres": {withoutPostgres, unfitAt},
+		"catches up":                 {busy(never, 14*time.Second), well, unfitAt, 0},
+		"never catches up":           {busy(never, never), well, unfitAt, unfitAt + briefPatience},
+		"has only busy peers":        {busy(never, never), crowded, 0, 0},
+		"gets stuck":                 {busy(15*time.Second, never), crowded, 15 * time.Second, 15 * time.Second},
+		"hears no tailer":            {deaf, crowded, unfitAt + busyExcuse, unfitAt + busyExcuse},
+		"also cannot reach Postgres": {withoutPostgres, crowded, unfitAt, unfitAt},
 	} {
-		unfit, _ := unfitSpan(c.mine, crowded)
-		if handOver, _ := handOverSpan(c.mine, crowded); unfit != unfitAt || handOver != c.handOverAt {
+		unfit, _ := unfitSpan(c.mine, c.peers)
+		if handOver, _ := handOverSpan(c.mine, c.peers); unfit != c.unfitAt || handOver != c.handOverAt {
 			t.Errorf("a busy node that %s was unfit from %v, and handed its clients over from %v", name, unfit, handOver)
+		}
+	}
+}
+
+// Each peer is well, busy or behind in spells of random lengths, while the node stays behind.
+func TestABusyNodeHandsOverWheneverAnotherHasTimeAndOnlyThen(t *testing.T) {
+	const tick, askGap = 100 * time.Millisecond, 500 * time.Millisecond
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var node Fitness
+		peers := make([]Fitness, 1+random.IntN(4))
+		spells, vitals := make([]time.Duration, len(peers)), make([]Vitals, len(peers))
+		var calmAt, noneAt time.Duration
+		for at := time.Duration(0); at < 2*time.Minute; at += tick {
+			now, anyCalm := start.Add(at), false
+			node.Observe(Vitals{Serving: true, Behind: time.Minute, Busy: random.IntN(2) == 0, HearsTailer: true}, now)
+			for i := range peers {
+				if at >= spells[i] {
+					spells[i] = at + time.Duration(random.IntN(100))*tick
+					vitals[i] = [...]Vitals{well(0), crowded(0), staleUntil(time.Hour)(time.Minute)}[random.IntN(3)]
+				}
+				peers[i].Observe(vitals[i], now)
+				answer := peers[i].Health(fmt.Sprint(i), now)
+				if anyCalm = anyCalm || answer.Calm(); at%askGap == 0 {
+					node.Compare(answer, now)
+				}
+			}
+			if anyCalm {
+				calmAt = at
+			} else {
+				noneAt = at
+			}
+			if hands := node.Verdict().HandOver; hands && at-calmAt > askGap || !hands && at-noneAt > briefPatience+askGap {
+				t.Fatalf("seed %d: at %v it hands over: %v; a peer had time at %v, and none at %v", seed, at, hands, calmAt, noneAt)
+			}
 		}
 	}
 }
@@ -163,7 +205,7 @@ func TestABusyNodeHandsItsClientsOverWithinFiveSeconds(t *testing.T) {
 
 func TestABusyPeerDoesNotStopAHandOverToACalmOne(t *testing.T) {
 	var node Fitness
-	for elapsed := time.Duration(0); elapsed < busyPatience; elapsed += time.Second / 2 {
+	for elapsed := time.Duration(0); elapsed < busyExcuse; elapsed += time.Second / 2 {
 		now := time.Unix(1000, 0).Add(elapsed)
 		node.Observe(Vitals{Serving: true, Behind: time.Minute, Busy: true}, now)
 		node.Compare(Health{Node: "calm", FreshFor: time.Hour, CalmFor: time.Hour}, now)
@@ -202,7 +244,7 @@ func TestABusyNodeLeavesTimeToAskItsClientsThoughItBrieflyCatchesUp(t *testing.T
 }
 
 // After a failover or a bulk job, the nodes of full machines catch up one after another.
-func TestABusyNodeKeepsItsClientsWhileMostOthersAreBehindAndNoneHasTime(t *testing.T) {
+func TestABusyNodeKeepsItsClientsWhileNoOtherHasTime(t *testing.T) {
 	busy, calm := Health{FreshFor: time.Hour}, Health{FreshFor: time.Hour, CalmFor: time.Hour}
 	kept, gradually, atOnce := Verdict{}, Verdict{HandOver: true, Gradual: true}, Verdict{HandOver: true}
 	for name, c := range map[string]struct {
@@ -214,7 +256,7 @@ func TestABusyNodeKeepsItsClientsWhileMostOthersAreBehindAndNoneHasTime(t *testi
 		"and it makes no tick":    {stuck: true, others: [3]Health{2: busy}, want: kept},
 		"since it is cut off":     {stuck: true, deaf: true, others: [3]Health{2: busy}, want: atOnce},
 		"one has time to spare":   {others: [3]Health{2: calm}, want: gradually},
-		"most have caught up":     {others: [3]Health{1: busy, busy}, want: gradually},
+		"most have caught up":     {others: [3]Health{1: busy, busy}, want: kept},
 		"while it makes no ticks": {stuck: true, others: [3]Health{1: busy, busy}, want: atOnce},
 	} {
 		var f Fitness
@@ -226,7 +268,7 @@ func TestABusyNodeKeepsItsClientsWhileMostOthersAreBehindAndNoneHasTime(t *testi
 				f.Compare(other, now)
 			}
 		}
-		if got := f.Verdict(); got.Reason == "" || got.HandOver != c.want.HandOver || got.Gradual != c.want.Gradual {
+		if got := f.Verdict(); (got.Reason != "") != c.want.HandOver || got.HandOver != c.want.HandOver || got.Gradual != c.want.Gradual {
 			t.Errorf("%s: the verdict is %+v", name, got)
 		}
 	}

@@ -9,14 +9,14 @@ import (
 
 // Nodes returns those among which clients are placed, with this one first. That is all that report, and have a copy.
 func (p *Peers) Nodes(mine Load, now time.Time) []place.Node {
-	shares, strained := p.shares(mine), 0
+	shares, busy := p.shares(mine), 0
 	for _, r := range p.heard {
-		if r.Strained {
-			strained++
+		if r.Busy {
+			busy++
 		}
 	}
 	node := func(l Load, open bool) place.Node {
-		slow := l.Strained && 3*strained <= len(p.heard) || l.Yields > 0 && l.Clients > shares.of(l)
+		slow := l.Busy && 3*busy <= len(p.heard)
 		n := place.Node{ID: l.Node, Host: l.Host, Machine: l.Machine, Open: open, Slow: slow}
 		if open && !n.Slow && l.Waiting <= longQueue && (l.Limit == 0 || float64(l.Clients) < nearlyFull*float64(l.Limit)) {
 			n.Appetite = appetite(l.Clients, shares.of(l))

@@ -16,13 +16,16 @@ type fleet struct {
 	now           time.Time
 	lately        []int // steered by each in the last round
 	steered, shed int
+	slow          int // so many of the first are busy while they have more than slowBears clients
 }
+
+const slowBears = 9000
 
 func newFleet(nodes, clients int) *fleet {
 	f := &fleet{random: rand.New(rand.NewPCG(1, 3)), now: start, lately: make([]int, nodes)}
 	for i := range nodes {
 		name := strconv.Itoa(i)
-		f.loads = append(f.loads, Load{Node: name, Host: name, Clients: clients, Limit: 100_000, Pace: 50_000, Open: true})
+		f.loads = append(f.loads, Load{Node: name, Host: name, Clients: clients, Limit: 100_000, Open: true})
 		f.peers = append(f.peers, New())
 	}
 	return f
@@ -46,6 +49,7 @@ func (f *fleet) run(span time.Duration) {
 
 func (f *fleet) round(i, arriving int) {
 	mine := &f.loads[i]
+	mine.Busy = i < f.slow && mine.Clients > slowBears
 	plan, destinations := f.peers[i].Plan(*mine, f.lately[i], f.now), f.peers[i].Destinations(*mine, f.now)
 	f.lately[i] = min(plan.Steer, arriving)
 	f.steered, f.shed = f.steered+f.lately[i], f.shed+plan.Shed
@@ -71,35 +75,21 @@ func (f *fleet) clients() (counts []int) {
 
 func TestASlowMachineComesToHaveFewerAndDropsNobody(t *testing.T) {
 	f := newFleet(15, 13_333)
-	for i := range 3 {
-		f.loads[i].Pace = 24_000
-	}
-	f.run(3 * time.Minute)
-	if counts := f.clients(); slices.Max(counts[:3]) > 10_000 || slices.Min(counts[:3]) < 8000 || f.shed > 0 {
-		t.Errorf("%d were shed, to end with %v", f.shed, counts)
+	f.slow = 3
+	for range 20 {
+		f.run(3 * time.Minute)
+		if counts := f.clients(); slices.Max(counts[:3]) > 10_000 || slices.Min(counts[:3]) < 8000 || f.shed > 0 {
+			t.Fatalf("%d were shed, to end with %v", f.shed, counts)
+		}
 	}
 }
 
-func TestNodesThatAreQuickEnoughAreAlike(t *testing.T) {
+func TestNodesThatAreAllBusyKeepTheirClients(t *testing.T) {
 	f := newFleet(15, 13_333)
-	f.loads[0].Pace, f.loads[1].Pace = 41_000, 200_000
+	f.slow = 15
 	f.run(5 * time.Minute)
 	if f.steered+f.shed > 0 {
 		t.Errorf("%d were steered and %d shed", f.steered, f.shed)
-	}
-}
-
-func TestQuickNodesKeepSocketsForADeath(t *testing.T) {
-	f := newFleet(15, 13_333)
-	for i := range f.loads {
-		f.loads[i].Limit = 17_700
-		if i < 3 {
-			f.loads[i].Pace = 4000
-		}
-	}
-	f.run(5 * time.Minute)
-	if slices.Max(f.clients()) > 17_700*4/5 || f.loads[0].Clients > 12_000 {
-		t.Errorf("they ended with %v", f.clients())
 	}
 }
 

@@ -12,7 +12,7 @@ type sending struct {
 	at      time.Time
 }
 
-// SendSurplus has a part of the clients that wait for this node go to nodes that would serve them sooner. It is called
+// SendSurplus has a part of the clients that wait for this node go to nodes that have time. It is called
 // once in a round. send takes the most that should go, and returns how many did.
 //
 // A node that has no copy sends only what the others can load without a queue. After a failover the first node to be ready
@@ -31,11 +31,11 @@ func (p *Peers) SendSurplus(mine Load, now time.Time, send func(most int) int) {
 	for _, r := range p.heard {
 		var part float64
 		switch {
-		case !p.isRecent(r, now):
+		case !p.isRecent(r, now) || !r.hasTime():
 		case mine.HasCopy && r.Open && 2*r.Waiting < mine.Waiting:
 			// This is half of what would even the queues out, since some of the last round's may still be on their way.
 			part = float64(mine.Waiting-r.Waiting) / float64(2*(len(p.heard)+1))
-		case !mine.HasCopy && r.HasCopy && !r.Leaving && !r.Strained && r.Waiting <= longQueue:
+		case !mine.HasCopy && r.HasCopy && !r.Leaving:
 			part = maxIntake / float64(withoutCopy)
 		}
 		if part = min(part, float64(r.room())); part > 0 {

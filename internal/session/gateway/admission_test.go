@@ -143,20 +143,6 @@ func TestDrainingIsGradual(t *testing.T) {
 	})
 }
 
-func TestAnOverloadedNodeKeepsItsClientsAndTakesNoMore(t *testing.T) {
-	simulated(t, func(t *testing.T, r *rig) {
-		p, g := r.connect(helloOf(1))
-		r.change(func(s *State) { s.Overloaded = true })
-		if refusal := r.greet(helloOf(2)).expectError(protocol.Overloaded); refusal.RetryMS == 0 || len(r.joins) > 0 {
-			t.Errorf("an arrival was told %+v, and %d joined", refusal, len(r.joins))
-		}
-		p.send(&protocol.Close{IDs: []uint32{1}})
-		g.awaitCalls(t, 1)
-		r.change(func(s *State) { s.Overloaded = false })
-		r.connect(helloOf(2))
-	}, func(cfg *Config) { cfg.patience.queue = 50 * time.Millisecond })
-}
-
 func TestOnlyArrivalsThatHaveAChoiceAreSteered(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		movable := helloOf(1)
@@ -175,21 +161,6 @@ func TestOnlyArrivalsThatHaveAChoiceAreSteered(t *testing.T) {
 			t.Errorf("got %v", r.Stats())
 		}
 	})
-}
-
-func TestNobodyInACrowdIsSteeredButByASlowNode(t *testing.T) {
-	simulated(t, func(t *testing.T, r *rig) {
-		r.SendTo(func() string { return "other" })
-		for user := 0; !r.admission.HasCrowd(); user++ {
-			expect[*protocol.Welcome](r.greet(helloOf(user)))
-		}
-		r.Steer(1)
-		movable := helloOf(1000)
-		movable.Movable = true
-		expect[*protocol.Welcome](r.greet(movable))
-		r.SetSlow(true)
-		r.greet(movable).expectError(protocol.Draining)
-	}, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.turn = 1, time.Hour })
 }
 
 func resumerOf(user int) *protocol.Hello {
@@ -221,14 +192,4 @@ func TestClientsThatOweTheirKeysHoldUpNobody(t *testing.T) {
 		}
 		r.connect(helloOf(100))
 	}, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.message = 1, time.Hour })
-}
-
-func TestAnOverloadedNodeSendsArrivalsOnAtOnceIfItKnowsWhere(t *testing.T) {
-	simulated(t, func(t *testing.T, r *rig) {
-		r.change(func(s *State) { s.Overloaded = true })
-		r.SendTo(func() string { return "other" })
-		if refusal := r.greet(helloOf(1)).expectError(protocol.Overloaded); refusal.Try != "other" || refusal.RetryMS >= 1000 {
-			t.Errorf("it was told %+v", refusal)
-		}
-	})
 }

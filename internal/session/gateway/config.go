@@ -149,7 +149,7 @@ type patience struct {
 	message         time.Duration // from a message's first byte to its last, and for the answer to need_content
 	version         time.Duration // for the node to reach a client's version
 	epoch           time.Duration // for Postgres to confirm the epoch
-	queue           time.Duration // for a turn to load
+	queue           time.Duration // for a copy, and in a line that stands still
 	readAheadGap    time.Duration // between looks at the input of a client that waits for admission
 	turn            time.Duration // for a load, after which an idle engine is given another client
 	write           time.Duration // for a client to take writeChunk bytes

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/internal/session/balance"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -169,16 +168,9 @@ func (s *Server) Shed(n int) { s.toShed.Store(int64(n)) }
 // Steer sends the next n arrivals that have a choice of nodes to others. It replaces any earlier call.
 func (s *Server) Steer(n int) { s.toSteer.Store(int64(n)) }
 
-// SetSlow says whether the node is slower than most others.
-func (s *Server) SetSlow(slow bool) { s.slow.Store(slow) }
-
-// keepsArrivals is true beside a crowd: each has had its handshake, and the other nodes, which have crowds too, would have to
-// make it wait for a second one. But a slow node's crowd is its own, and would never end.
-func (s *Server) keepsArrivals() bool { return !s.slow.Load() && s.HasCrowd() }
-
 // steer returns nil for a client that is to stay.
 func (s *Server) steer(hello *protocol.Hello) *protocol.Error {
-	if !hello.Movable || s.keepsArrivals() || s.toSteer.Add(-1) < 0 {
+	if !hello.Movable || s.toSteer.Add(-1) < 0 {
 		return nil
 	}
 	reason := s.redirect(errDraining)
@@ -217,15 +209,6 @@ func (s *Server) Limit() int { return s.sessions.limit }
 
 // SendTo sets what picks another node's address for each client that is sent away. Any goroutine must be able to call it.
 func (s *Server) SendTo(pick func() string) { s.elsewhere.Store(&pick) }
-
-// refuseOverloaded keeps a client waiting only if no node is known to be better off.
-func (s *Server) refuseOverloaded() *protocol.Error {
-	reason := s.redirect(admit.ErrOverloaded)
-	if reason.Try != "" {
-		reason.RetryMS = admit.LeastRetry.Milliseconds()
-	}
-	return reason
-}
 
 func (s *Server) redirect(reason *protocol.Error) *protocol.Error {
 	hinted := *reason

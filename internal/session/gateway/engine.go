@@ -30,9 +30,7 @@ type State struct {
 	Public  *row.Public // of Epoch.Schema
 	Version uint64
 	Behind  time.Duration
-	Late    time.Duration // how long connected clients' work waits for a turn
-	// Overloaded says that it is far behind for want of time, and not because Postgres or the log has stalled.
-	Overloaded bool
+	Late    time.Duration // how long connected clients' work waits for a turn, which a stall of Postgres or the log leaves at 0
 	// Stuck says that it has lately had no tick, or has finished none of the tasks that are overdue.
 	Stuck   bool
 	Opening int // views that are waiting to be opened, but for the costly ones

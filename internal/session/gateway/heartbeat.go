@@ -97,7 +97,7 @@ func (l *heartbeatLoop) awaitSlice() bool {
 	l.punctuality.note(now, max(now-l.at, l.load.Delay())+l.outbox.VitalDelay())
 	if l.HasCrowd() {
 		line := l.admission.Counts()
-		cores.Crowded(line.Handshakes + line.Waiting)
+		cores.Crowded(line.Dials + line.Handshakes + line.Waiting)
 	}
 	l.outbox.FreeUnsent(l.sockets)
 	return true

@@ -34,9 +34,6 @@ type arrival struct {
 
 // run also returns the messages that came too early to be handled.
 func (c *arrival) run(h *handshake) (early []message, err error) {
-	if c.server.cfg.Engine.State().Overloaded { // before its hello costs anything
-		return nil, c.server.refuseOverloaded()
-	}
 	if reason := c.server.Unfit(); reason != "" {
 		return nil, c.server.redirect(unavailable("this node is not ready: %s", reason))
 	}
@@ -137,7 +134,7 @@ func (c *arrival) load(hello *protocol.Hello) (r resumption, err error) {
 
 // enter takes a place among those who wait.
 func (c *arrival) enter() error {
-	turn, refusal := c.server.admission.Enter(c.socket.ctx.Done())
+	turn, refusal := c.server.admission.Enter(c.socket.ctx.Done(), c.socket.session.dialed)
 	if refusal != nil {
 		return c.server.redirect(refusal)
 	}

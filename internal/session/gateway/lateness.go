@@ -48,7 +48,7 @@ func (c *session) review() {
 	if !c.joined.Load() || !c.group.Overdue(mostOverdue) {
 		return
 	}
-	if s := c.server; s.isLate() || s.connected().Late > lateAfter || s.cfg.Engine.State().Stuck {
+	if s := c.server; s.ShortOfTime() || s.cfg.Engine.State().Stuck {
 		c.socket.CloseIfFree(errStarved)
 	}
 }

@@ -201,7 +201,7 @@ func TestANodeThatIsOnlyBusyAsksNobodyToMove(t *testing.T) {
 func TestAnOverloadedNodeAsksAllItsClientsToMoveWithinTwoSeconds(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		r.connectMany(20)
-		r.change(func(s *State) { s.Overloaded = true })
+		r.change(func(s *State) { s.Late = time.Minute })
 		r.Relieve(true, "")
 		time.Sleep(2 * time.Second)
 		for _, c := range r.sessions.appendAll(nil) {

@@ -8,7 +8,7 @@ import (
 // sendHome returns nil for a client that is to stay. It comes before any of the client's views is opened.
 func (c *arrival) sendHome(hello *protocol.Hello) *protocol.Error {
 	s := c.server
-	if !c.takesPlace(hello) || hello.Placed || s.keepsArrivals() {
+	if !c.takesPlace(hello) || hello.Placed || s.HasCrowd() { // in a crowd, it would wait for a second handshake
 		return nil
 	}
 	home := s.cfg.Placer.Steer(c.who.User, c.who.Claims, hello.Movable)

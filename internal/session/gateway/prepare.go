@@ -39,7 +39,6 @@ func (c *arrival) prepare(m *protocol.Hello) error {
 	if err != nil {
 		return err
 	}
-	deadline := time.Now().Add(c.server.cfg.patience.queue)
 	p := &preparation{socket: c.socket, queries: map[uint64]bool{}, loaded: make(chan struct{})}
 	for _, q := range m.Queries {
 		p.queries[hashQuery(q)] = true
@@ -59,7 +58,7 @@ func (c *arrival) prepare(m *protocol.Hello) error {
 	case <-p.loaded:
 	case <-c.socket.ctx.Done():
 		return errGone
-	case <-time.After(time.Until(deadline)):
+	case <-time.After(c.server.cfg.patience.queue):
 		return c.server.admission.Refusal()
 	}
 	c.server.counters.prepared.Add(1)

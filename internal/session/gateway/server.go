@@ -4,6 +4,7 @@
 // A connection passes through it in this order:
 //
 //   - The connection limiter counts it, and may close it while it has shown no token (package admit).
+//   - While the node has a long line, it waits at the door, where it costs next to nothing.
 //   - With TLS, it waits for a turn to have its keys computed (tls.go). One admit.Controller gives all such turns.
 //   - The handshake reads its hello, checks its credentials, and enters it in the session table (handshake.go, sessions.go).
 //   - Its arrival waits in the admission queue, and then joins the engine as a group (hello.go, resume.go).
@@ -66,7 +67,6 @@ type Server struct {
 	accepted    atomic.Uint64
 	toSteer     atomic.Int64
 	toShed      atomic.Int64
-	slow        atomic.Bool
 	elsewhere   atomic.Pointer[func() string]
 
 	punctuality    punctuality
@@ -116,7 +116,7 @@ func New(cfg Config) *Server {
 		Cores: cores.Most(), Loading: cfg.Limits.Loading, Waiting: cfg.Limits.Waiting,
 		Handshake: cfg.patience.signature, MostWait: cfg.patience.queue, Turn: cfg.patience.turn, Node: s.connected,
 	})
-	s.decoder.admission = s.admission
+	s.decoder.admission, s.connLimiter.ShedDial = s.admission, s.admission.ShedDial
 	if !cfg.portable {
 		var err error
 		if s.poller, err = wire.NewPoller(); err != nil {
@@ -125,8 +125,8 @@ func New(cfg Config) *Server {
 	}
 	s.routes = http.NewServeMux()
 	s.routes.HandleFunc("GET /sync", s.upgrade)
-	s.routes.HandleFunc("GET /ready", s.answerReady)
-	s.routes.HandleFunc("GET /live", s.answerLive)
+	s.routes.HandleFunc("GET /ready", probe(s.answerReady))
+	s.routes.HandleFunc("GET /live", probe(s.answerLive))
 	s.http = s.newHTTPServer()
 	go s.load.Run(s.ctx, cores.Most(), cores.TimeUsed)
 	s.startSpares()
@@ -156,7 +156,7 @@ func (s *Server) readmit() {
 
 // Serve takes connections from a TCP listener until Close, after which it returns nil.
 func (s *Server) Serve(l net.Listener) error {
-	l = admit.Listen(l, s.connLimiter, s.outbox.Link.Spare, s.ctx.Done())
+	l = admit.Listen(l, s.connLimiter, s.admission, s.outbox.Link.Spare, s.cfg.patience.hello, s.ctx.Done())
 	if s.cfg.TLS != nil {
 		l = newTLSListener(l, s.cfg.TLS, s.admission, &s.counters)
 	}
@@ -172,11 +172,14 @@ func (s *Server) Load() *load.Meter { return &s.load }
 // LinkUse returns how much of its link the node has used lately, from 0 to 1.
 func (s *Server) LinkUse() float64 { return s.outbox.Link.Crowding(time.Now()) }
 
-// Crowded reports whether the node has little of its link to spare.
-func (s *Server) Crowded() bool { return s.LinkUse() > 0.65 }
-
 // HasCrowd reports whether far more clients are waiting to be loaded than do at ordinary times.
 func (s *Server) HasCrowd() bool { return s.admission.HasCrowd() || s.connLimiter.HasCrowd() }
+
+// ShortOfTime is the one sign that a node should be sent no client for load: its own work waits, or its line is long. How far
+// behind Postgres it is says nothing of that.
+func (s *Server) ShortOfTime() bool {
+	return s.isLate() || s.connected().Late > lateAfter || s.admission.IsLong()
+}
 
 // FirstWait returns how long the first client in the queue has waited to be loaded.
 func (s *Server) FirstWait() time.Duration { return s.admission.FirstWait() }
@@ -188,7 +191,7 @@ const coresShort = 30 * time.Millisecond
 func (s *Server) connected() admit.Node {
 	state := s.cfg.Engine.State()
 	forCores := max(state.Late, s.load.Delay())
-	node := admit.Node{Late: max(forCores, s.outbox.Delay()), Overloaded: state.Overloaded, Opening: state.Opening}
+	node := admit.Node{Late: max(forCores, s.outbox.Delay()), Opening: state.Opening}
 	if forCores > coresShort {
 		node.Lacks = (1 - s.load.Busy()) * float64(cores.Most())
 	}
@@ -245,6 +248,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		early = ""
 	}
 	if serial := s.accepted.Add(1); watched == nil {
+		c.dialed = tcpOf(conn).Waited
 		go c.start(func() error { return c.arrive(serial, c.newHandshake(early)) })
 	} else {
 		go c.start(func() error { return c.keep(watched) })
@@ -269,6 +273,16 @@ func (s *Server) whyNotLive() string {
 		return "Postgres refuses its login"
 	}
 	return ""
+}
+
+// probe lets the next probe of the same prober pass the door.
+func probe(answer http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if conn, ours := r.Context().Value(connKey{}).(*admit.Conn); ours {
+			conn.NoteProbe()
+		}
+		answer(w, r)
+	}
 }
 
 func (s *Server) answerLive(w http.ResponseWriter, _ *http.Request) {

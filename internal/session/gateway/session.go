@@ -26,7 +26,8 @@ type session struct {
 	reader      reader
 	credentials credentials
 	polled      bool
-	index       int // in the session table, counted from 1; guarded by that table's lock
+	dialed      bool // it came by the door for its hello, and was no spare first
+	index       int  // in the session table, counted from 1; guarded by that table's lock
 
 	group        Group
 	joined       atomic.Bool // from then on any goroutine may read group

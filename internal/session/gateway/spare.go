@@ -88,9 +88,7 @@ func (s *Server) refuseSpare(w http.ResponseWriter, r *http.Request) (watched *w
 
 // replaces reports whether a client should give up its socket to a node, which may be nil, for one to this.
 func (s *Server) replaces(left *watch.Peer) bool {
-	state := s.cfg.Engine.State()
-	return !state.Overloaded && s.sessions.hasRoom() && s.whyNotReady(state) == "" &&
-		(left.Silent() || !s.isLate())
+	return s.sessions.hasRoom() && s.whyNotReady(s.cfg.Engine.State()) == "" && (left.Silent() || !s.isLate())
 }
 
 // keepsSpares leaves some files over, so that the coming and going of clients evicts none.

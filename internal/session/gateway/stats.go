@@ -24,6 +24,8 @@ func (s *Server) Stats() map[string]int64 {
 		"unauthenticated_evicted": evicted,
 		"sockets":                 int64(s.sessions.size()),
 		"clients_waiting":         int64(arrivals.Waiting),
+		"dials_waiting":           int64(arrivals.Dials),
+		"dials_expired":           s.connLimiter.GaveUp(),
 		"handshakes_waiting":      int64(arrivals.Handshakes),
 		"handshakes_skipped":      c.handshakesSkipped.Load(),
 		"clients_loading":         int64(arrivals.Loading),

@@ -68,8 +68,7 @@ func (c *handshaking) Close() error {
 // over a client that has given up meanwhile, or a node that fell behind would spend all its time on those.
 func (l *tlsListener) takeTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	c := wire.Under(hello.Conn).(*handshaking)
-	peer, _ := c.RemoteAddr().(*net.TCPAddr)
-	hasTurn := l.queue.Handshake(admit.NetworkOf(peer.AddrPort().Addr().Unmap()))
+	hasTurn := l.queue.Handshake(tcpOf(c).Network())
 	if c.hasTurn.Store(hasTurn); !hasTurn || wire.PeerHasClosed(c) {
 		l.counters.handshakesSkipped.Add(1)
 		return nil, errGone

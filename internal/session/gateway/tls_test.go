@@ -124,23 +124,23 @@ func TestOnOneCoreACrowdLeavesTheKernelBeforeMostAreSignedFor(t *testing.T) {
 		_ = tls.Client(conn, &tls.Config{ServerName: "node"}).Handshake()
 	}
 
-	var accepted atomic.Int64
+	conns := admit.NewConns(clients, time.Hour)
 	signed := make(chan int64, clients) // how many had been accepted by then
+	var failed atomic.Int64
 	config := &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-		signed <- accepted.Load()
+		open, _, _ := conns.Counts()
+		signed <- open + failed.Load()
 		return nil, errors.New("its turn is all that counts")
 	}}
-	paced := admit.Listen(tcp, admit.NewConns(clients, time.Hour), nil, nil)
-	l := newTLSListener(paced, config, admit.New(admit.Config{
-		Cores: 1, Loading: 1, Handshake: time.Hour, Node: func() admit.Node { return admit.Node{} },
-	}), new(counters))
+	line := admit.New(admit.Config{Cores: 1, Loading: 1, Handshake: time.Hour, Node: func() admit.Node { return admit.Node{} }})
+	l := newTLSListener(admit.Listen(tcp, conns, line, nil, time.Hour, t.Context().Done()), config, line, new(counters))
 	for range clients {
 		conn, err := l.Accept()
 		must(t, err)
-		accepted.Add(1)
 		go func() {
-			defer conn.Close()
 			_ = conn.(*tls.Conn).Handshake()
+			failed.Add(1)
+			conn.Close()
 		}()
 	}
 	early := 0

@@ -340,7 +340,7 @@ func TestNoNodeGetsFarMoreOfTheLargestCircles(t *testing.T) {
 func TestASlowNodeIsGivenNoNewClients(t *testing.T) {
 	w := newWorld(t, 15, 5, projects)
 	slow := w.nodes[3]
-	slow.load.Strained = true
+	slow.load.Busy = true
 	w.round()
 	for range 1000 {
 		user := w.offline[0]
@@ -388,7 +388,7 @@ func TestNodesThatAreSlowNowAndThenCostFewDials(t *testing.T) {
 	moved := 0
 	for round := range rounds {
 		for i, n := range w.nodes {
-			n.load.Strained = (i+round/5)%4 == 0
+			n.load.Busy = (i+round/5)%4 == 0
 		}
 		before := map[*client]*node{}
 		for _, c := range w.clients {

@@ -217,6 +217,12 @@ test("a hand-over keeps the old socket until the next node is prepared, and the 
   expect([link.online, ends.length]).toEqual([false, 1]);
 });
 
+test.each([1, 3])("dials are not raced once each of %i addresses has been slow", (count) => {
+  const { sockets } = dial(["a:1", "b:1", "c:1"].slice(0, count));
+  vi.advanceTimersByTime(600_000);
+  expect(sockets.filter(({ url }) => url.includes("?spare"))).toHaveLength(count);
+});
+
 test("a slow node is not left while the next is loading", () => {
   const { link, sockets, first, ends } = live();
   link.move(undefined);

@@ -83,6 +83,8 @@ export function newLink(addresses: readonly string[], means: Means, listener: Li
   let next = { idle: false, midway: false };
   let answered = false;
   let failures = 0;
+  /** The dials that were slow and then failed, since the client was last live. */
+  let slowDials = 0;
   /** A dial has failed since the client was last live. The cause may be a proxy that refuses a hello in a header. */
   let dialFailed = false;
   /** A try to connect has failed since the client was last live, or a node has ended an epoch. */
@@ -117,7 +119,8 @@ export function newLink(addresses: readonly string[], means: Means, listener: Li
 
   function awaitDial(raceAfterMs: number): void {
     keepTurn(present!);
-    suspectAt = present!.dialedAt + raceAfterMs;
+    // If every address has been slow, the cause is a crowd, whose dials races would double.
+    if (slowDials < urls.length) suspectAt = present!.dialedAt + raceAfterMs;
     setTimer();
   }
 
@@ -314,6 +317,7 @@ export function newLink(addresses: readonly string[], means: Means, listener: Li
       live = true;
       worksSince ??= performance.now();
       stretch = 1;
+      slowDials = 0;
       place.markLive();
       nodes.directed = handedOver = dialFailed = outage = mistaken = false;
     },
@@ -351,7 +355,10 @@ export function newLink(addresses: readonly string[], means: Means, listener: Li
     hangUp(reason: Problem | undefined, elsewhere = false, afterMs = 0, host?: string): void {
       afterMs = clamp(afterMs, 0, 60_000);
       if (performance.now() - (worksSince ?? Infinity) >= PROVEN_MS) failures = 0;
-      if (present && !present.open) dialFailed = true;
+      if (present && !present.open) {
+        dialFailed = true;
+        if (performance.now() - present.dialedAt >= SLOW_DIAL_MS) slowDials++;
+      }
       if ((present && !link.live) || reason?.code === "new_epoch") outage = true;
       const backoff = Math.min(FIRST_BACKOFF_MS * 2 ** failures, MAX_BACKOFF_MS);
       failures += reason === broken && !present?.open ? REFUSED_DIAL : 1;
