@@ -8,12 +8,15 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/url"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/follow/peer"
 	"github.com/levada-sync/levada/internal/node"
 	"github.com/levada-sync/levada/internal/ops/admin"
 	"github.com/levada-sync/levada/internal/ops/config"
@@ -102,7 +105,7 @@ func (f *nodeFlags) joinCluster() error {
 	}
 	urls, own, err := changelog.Carried(f.carriers, f.name)
 	own.Hung = endAtOnce
-	f.shared.Log, f.options.Carries = urls, &own
+	f.shared.Log, f.options.Carries, f.options.PeerName = urls, &own, changelog.HostOf(f.name)
 	return err
 }
 
@@ -211,9 +214,8 @@ func serveCommand() *cobra.Command {
 			if options.ListenTLS, err = f.listenTLS(); err != nil {
 				return err
 			}
-			host, _, _ := net.SplitHostPort(options.Listen)
 			if options.Log != "" && !cmd.Flags().Changed("peer-listen") {
-				options.PeerListen = net.JoinHostPort(host, "0")
+				options.PeerListen = defaultPeerListen(options.Listen, options.Log)
 			}
 			go cores.Govern(cmd.Context())
 			go warnOfEdits(cmd.Context(), f.configFile)
@@ -222,6 +224,22 @@ func serveCommand() *cobra.Command {
 	}
 	f.add(cmd)
 	return cmd
+}
+
+// defaultPeerListen is beside the clients' port. But if that is only for a proxy on this machine, while the log is on others,
+// nodes there must still reach this one.
+func defaultPeerListen(listen, log string) string {
+	host, _, _ := net.SplitHostPort(listen) // the listener says what is wrong with it
+	for server := range strings.SplitSeq(log, ",") {
+		_, address, hasScheme := strings.Cut(strings.TrimSpace(server), "://")
+		if !hasScheme {
+			address = strings.TrimSpace(server)
+		}
+		if u, err := url.Parse("//" + address); err == nil && peer.IsLoopback(host) && !peer.IsLoopback(u.Hostname()) {
+			host = ""
+		}
+	}
+	return net.JoinHostPort(host, "0")
 }
 
 // warnOfEdits tells an operator who edits the configuration that the edit alone changes nothing.

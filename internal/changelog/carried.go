@@ -12,6 +12,15 @@ import (
 // The host is a name, or an address with IPv6 in brackets.
 var carrierPattern = regexp.MustCompile(`^([\w.-]+|\[[\w:.%]+\])(?::(\d{1,5}):(\d{1,5}))?$`)
 
+// HostOf returns the host of a carrier that Carried has taken, without the brackets of an IPv6 address.
+func HostOf(carrier string) string {
+	parts := carrierPattern.FindStringSubmatch(strings.TrimSpace(carrier))
+	if parts == nil {
+		return ""
+	}
+	return strings.Trim(parts[1], "[]")
+}
+
 // Carried describes a log whose servers run inside nodes. Each carrier is HOST or HOST:PORT:PORT, and self is this node's
 // entry. It returns the URLs of all the servers, and the addresses of this node's.
 func Carried(carriers []string, self string) (urls string, own ServerConfig, _ error) {

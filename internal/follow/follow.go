@@ -44,6 +44,7 @@ type Config struct {
 
 	PeerListen    string        // where other nodes fetch checkpoints; none if empty
 	PeerAdvertise string        // how they reach that, if not by this machine's own address
+	PeerName      string        // as peer.Config.Name
 	Secret        string        // the cluster secret
 	TLS           *tls.Config   // for both ends of a transfer; nil for none
 	Strain        func() Strain // if set, slows what is given to another node
@@ -107,8 +108,8 @@ func Open(config Config) (_ *Follower, err error) {
 	}
 	f.last = openLastSchema(f.beside(".schema"), f.copy, f.logger)
 	f.peers, err = peer.Open(peer.Config{
-		Listen: config.PeerListen, Advertise: config.PeerAdvertise, Secret: config.Secret, TLS: config.TLS,
-		Bus: config.Log.Bus, Logger: f.logger,
+		Listen: config.PeerListen, Advertise: config.PeerAdvertise, Name: config.PeerName,
+		Secret: config.Secret, TLS: config.TLS, Bus: config.Log.Bus, Logger: f.logger,
 	})
 	if err != nil {
 		f.copy.Close()

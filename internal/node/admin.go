@@ -17,6 +17,7 @@ func (n *Node) startAdmin(s *workerGroup) {
 		Name: n.name(), Settings: n.options.Config.Digest(), Token: n.options.AdminToken, Stats: n.Stats, Phase: n.phase,
 		Unfit: n.gateway.Unfit, Writes: n.writer.Trouble, Failures: n.writer.Failures, Missing: n.health.missing, Indexes: n.indexes,
 		KeptUsage: &n.keptUsage, Lag: n.lag, Messages: &n.messages, Engine: n.engine, Installation: n.installation, Log: n.log,
+		Unreached: n.unreached,
 	})
 	s.start(server.Watch)
 	if n.admin != nil {

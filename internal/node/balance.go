@@ -9,10 +9,12 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/nats-io/nats.go"
 
+	"github.com/levada-sync/levada/internal/ops/admin"
 	"github.com/levada-sync/levada/internal/session/balance"
 )
 
@@ -35,10 +37,11 @@ type balancer struct {
 	*Node
 	peers *balance.Peers
 
-	told        balance.Load
-	steered     int64 // up to the last round
-	started     time.Time
-	noneHadCopy time.Time // when no other node last had a copy; zero once that outage is over
+	told          balance.Load
+	steered       int64 // up to the last round
+	unreachedSaid int   // how many nodes the log has named
+	started       time.Time
+	noneHadCopy   time.Time // when no other node last had a copy; zero once that outage is over
 }
 
 // advertised returns the address to which other nodes may send clients, or "" if it is not known. It never comes from
@@ -126,6 +129,14 @@ func (n *Node) inOutage() bool {
 	return !n.log.Shared() || until != nil && time.Now().Before(*until)
 }
 
+func (b *balancer) warnOfUnreached() {
+	problems := b.unreached()
+	if len(problems) > b.unreachedSaid {
+		b.options.Logger.Warn("this node cannot reach another's peer port; "+admin.UnreachedAdvice, "nodes", strings.Join(problems, "; "))
+	}
+	b.unreachedSaid = len(problems)
+}
+
 func (b *balancer) look(now time.Time, round bool) {
 	state, stats := b.engine.State(), b.gateway.Stats()
 	mine := balance.Load{
@@ -145,6 +156,7 @@ func (b *balancer) look(now time.Time, round bool) {
 		b.steered = stats["clients_steered"]
 		b.gateway.Steer(plan.Steer)
 		b.gateway.Shed(plan.Shed)
+		b.warnOfUnreached()
 	}
 	b.updatePlaces(now, round)
 	destinations := b.peers.Destinations(mine, now)

@@ -97,6 +97,7 @@ type Options struct {
 	NoPlacement, PlaceByURL   bool
 	NoCompression, NoSpares   bool
 	PeerListen, PeerAdvertise string
+	PeerName                  string // the host by which the others reach the server of the log that it carries
 }
 
 // Node is one sync node.
@@ -219,7 +220,8 @@ func (n *Node) openCopy() (err error) {
 	n.onClose(n.log.Close)
 	n.follower, err = follow.Open(follow.Config{
 		Dir: filepath.Join(o.Data, "copy"), Memory: o.CopyMiB << 20, Upstream: n.db, Installation: n.installation, Log: n.log, Logger: o.Logger,
-		PeerListen: o.PeerListen, PeerAdvertise: o.PeerAdvertise, Secret: o.ClusterSecret, TLS: o.ClusterTLS,
+		PeerListen: o.PeerListen, PeerAdvertise: o.PeerAdvertise, PeerName: o.PeerName,
+		Secret: o.ClusterSecret, TLS: o.ClusterTLS,
 		Identified: func(id install.Identity) { n.identity.Store(&id) },
 		CaughtUp:   n.noteCaughtUp,
 		Confirm:    n.confirmZones,

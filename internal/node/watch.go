@@ -1,7 +1,9 @@
 package node
 
 import (
+	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/levada-sync/levada/internal/session/balance"
 )
@@ -21,6 +23,21 @@ func (n *Node) watch(load balance.Load) {
 	if watcher := n.watcher.Load(); watcher != nil {
 		watcher.Know(shortID(load.Node), load.PeerURL, load.Machine == n.machine())
 	}
+}
+
+// unreached says for each node that reports through the log, and whose peer port this one has never reached, why not.
+func (n *Node) unreached() (problems []string) {
+	h := n.health
+	h.mu.Lock()
+	present := h.directory.Present(h.reportGap)
+	h.mu.Unlock()
+	for _, other := range present {
+		if err := n.watcher.Load().Unreached(shortID(other.Node)); err != nil {
+			problems = append(problems, fmt.Sprintf("%s at %s: %v", other.Name, other.PeerURL, err))
+		}
+	}
+	slices.Sort(problems)
+	return problems
 }
 
 func (n *Node) noteSilence(node string) {

@@ -5,7 +5,6 @@
 package peer
 
 import (
-	"cmp"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -16,7 +15,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -31,7 +29,8 @@ const NonceHeader = "Levada-Nonce"
 // Config is what an Endpoint needs.
 type Config struct {
 	Listen    string      // none if empty
-	Advertise string      // how others reach that, if not by this machine's own address
+	Advertise string      // how others reach that, if it is not to be found out
+	Name      string      // of this machine, by which the others reach its server of the log, if it carries one
 	Secret    string      // the cluster secret
 	TLS       *tls.Config // for both ends of a transfer; nil for none
 	Bus       func() *nats.Conn
@@ -71,7 +70,10 @@ func Open(config Config) (*Endpoint, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--peer-listen: %w", err)
 	}
-	address := cmp.Or(config.Advertise, reachable(listener.Addr().(*net.TCPAddr), config.Bus()))
+	address := config.Advertise
+	if address == "" {
+		address = reachable(listener.Addr().(*net.TCPAddr), config)
+	}
 	if e.URL = "http://" + address; config.TLS != nil {
 		secure := config.TLS.Clone()
 		secure.NextProtos = []string{"h2", "http/1.1"}
@@ -122,16 +124,4 @@ func Credential(secret []byte, clusterSecret, nonce string) string {
 	mac := hmac.New(sha256.New, secret)
 	fmt.Fprintf(mac, "levada checkpoint %s %s", nonce, clusterSecret)
 	return "Bearer " + hex.EncodeToString(mac.Sum(nil))
-}
-
-// reachable puts the address by which this machine reaches the log in place of "every address".
-func reachable(listening *net.TCPAddr, bus *nats.Conn) string {
-	if !listening.IP.IsUnspecified() {
-		return listening.String()
-	}
-	host, _, err := net.SplitHostPort(bus.LocalAddr())
-	if err != nil {
-		host, _ = os.Hostname()
-	}
-	return net.JoinHostPort(host, fmt.Sprint(listening.Port))
 }

@@ -50,6 +50,8 @@ type Config struct {
 	Unfit   func() string // why other nodes would serve its clients better, or ""
 	Writes  func() write.Trouble
 	Indexes func() []store.IndexStatus
+	// Unreached, if set, names the nodes whose peer ports this one has never reached, each with the reason.
+	Unreached func() []string
 	// Missing gives the nodes that are no longer heard through the log, though they have not left.
 	Missing   func(context.Context) (cutOff, down []string)
 	Failures  *unsaved.Log

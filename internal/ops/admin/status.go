@@ -64,9 +64,10 @@ type NodeStatus struct {
 	Writes   write.Trouble `json:"writes"`
 	Latest   Point         `json:"latest"`
 
-	Indexes  []explain.LocalIndex   `json:"indexes"`            // that it has built in its own copy, or wants to
-	KeptUse  map[string]declare.Use `json:"kept_use,omitempty"` // by label
-	Failures []unsaved.Failure      `json:"failures,omitempty"` // only between nodes
+	Unreached []string               `json:"unreached,omitempty"` // as in Config
+	Indexes   []explain.LocalIndex   `json:"indexes"`             // that it has built in its own copy, or wants to
+	KeptUse   map[string]declare.Use `json:"kept_use,omitempty"`  // by label
+	Failures  []unsaved.Failure      `json:"failures,omitempty"`  // only between nodes
 }
 
 // Status is the cluster as one node finds it.
@@ -91,6 +92,9 @@ func (s *Server) own() NodeStatus {
 		Phase: s.config.Phase(), Epoch: state.Epoch.ID, Version: state.Version, Behind: state.Behind,
 		Unfit: s.config.Unfit(), Writes: s.config.Writes(), Latest: s.history.last(), Indexes: s.history.lastIndexes(),
 		KeptUse: s.config.KeptUsage.All(),
+	}
+	if s.config.Unreached != nil {
+		n.Unreached = s.config.Unreached()
 	}
 	if said := s.config.Messages.list(); !state.Ready && len(said) > 0 {
 		n.Said = said[len(said)-1].Text
@@ -240,6 +244,9 @@ func (s *Status) judgeTables(tablesErr error, schema *row.Schema) {
 	}
 }
 
+// UnreachedAdvice follows the news that a node cannot reach another.
+const UnreachedAdvice = "they cannot watch each other, or take over clients: check firewalls, --tls-cert, --peer-listen and --peer-advertise"
+
 func (s *Status) judgeNodes() {
 	for _, n := range s.Nodes {
 		switch {
@@ -260,6 +267,9 @@ func (s *Status) judgeNodes() {
 			if index.State == store.IndexFailed {
 				s.problem("%s could not build the index %s, and tries again every minute: %s", n.Name, index.Name, index.Error)
 			}
+		}
+		if len(n.Unreached) > 0 {
+			s.problem("%s cannot reach the peer ports of %d other nodes, such as %s; %s", n.Name, len(n.Unreached), n.Unreached[0], UnreachedAdvice)
 		}
 		if n.Unfit != "" {
 			s.problem("%s is not ready, and sends clients to other nodes: %s", n.Name, n.Unfit)

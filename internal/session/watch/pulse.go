@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 	"strconv"
 	"time"
 
@@ -72,7 +74,7 @@ func (w *Watcher) stream(ctx context.Context, p *Peer, url string) (heard bool) 
 		return false
 	}
 	response, err := w.cfg.Client.Do(request)
-	if err != nil {
+	if w.noteDial(p, err); err != nil {
 		return false
 	}
 	defer response.Body.Close()
@@ -85,6 +87,35 @@ func (w *Watcher) stream(ctx context.Context, p *Peer, url string) (heard bool) 
 		w.take(p, said, conn)
 	}
 	return heard
+}
+
+func (w *Watcher) noteDial(p *Peer, err error) {
+	if failed, ok := errors.AsType[*url.Error](err); ok {
+		err = failed.Err
+	}
+	if errors.Is(err, context.Canceled) {
+		err = errNoAnswer
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	p.failure, p.reached = err, p.reached || err == nil
+}
+
+var errNoAnswer = errors.New("there is no answer")
+
+// Unreached returns why a node has not once been reached, though it has been known for some seconds. That shows a fault of
+// the setup, and not of the moment. The receiver may be nil.
+func (w *Watcher) Unreached(id string) error {
+	p := w.Peer(id)
+	if p == nil {
+		return nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if p.reached || w.clock-p.since < w.pulses(2*redialPulses) {
+		return nil
+	}
+	return p.failure
 }
 
 // waits reports whether a pulse lies unread in the kernel. A busy runtime looks at its timers long before its sockets.

@@ -73,6 +73,9 @@ type Peer struct {
 	caughtUp   time.Duration // when it will have made up for its last stall
 	slow       chan struct{} // nil unless it is; closed when it no longer is
 	conn       net.Conn      // that brought its last pulse
+	failure    error         // of the last dial, until one has been answered
+	reached    bool
+	since      time.Duration // when it became known
 	stopListen context.CancelFunc
 }
 
@@ -115,7 +118,7 @@ func (w *Watcher) Know(id, url string, near bool) {
 	defer w.mu.Unlock()
 	if id != w.cfg.Self && url != "" && w.peers[id] == nil {
 		ctx, stop := context.WithCancel(w.ctx)
-		p := &Peer{ID: id, near: near, known: w.clock, stopListen: stop}
+		p := &Peer{ID: id, near: near, known: w.clock, since: w.clock, stopListen: stop}
 		w.peers[id] = p
 		go w.listen(ctx, p, url)
 	}

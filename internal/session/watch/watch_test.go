@@ -188,6 +188,20 @@ func TestClientsWaitForANodeThatIsLateUntilItIsPunctualOrSilent(t *testing.T) {
 	}
 }
 
+func TestOnlyANodeThatWasNeverReachedIsReported(t *testing.T) {
+	simulated(t, "a1 b1", func(t *testing.T, c *cluster) {
+		w := c.nodes["a1"]
+		w.Know("c1", "walled://c1", false)
+		c.mute("b1")
+		if time.Sleep(beat); w.Unreached("c1") != nil {
+			t.Error("it is reported at its first failures")
+		}
+		if time.Sleep(time.Minute); w.Unreached("c1") == nil || w.Unreached("b1") != nil || w.Unreached("d1") != nil {
+			t.Errorf("the reports are %v and %v", w.Unreached("c1"), w.Unreached("b1"))
+		}
+	})
+}
+
 func TestNoClientWaitsForANodeThatOnlyOthersHear(t *testing.T) {
 	simulated(t, "a1 b1 c1", func(t *testing.T, c *cluster) {
 		c.nodes["b1"].status.Store(&Status{Late: true})

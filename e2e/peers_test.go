@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package e2e
 
 import (
@@ -36,7 +34,7 @@ func offerToANewNode(t *testing.T, host string, flags ...string) string {
 
 func TestNodesReachEachOtherWithCertificatesForTheirNames(t *testing.T) {
 	flags := certificateOf(t, x509.Certificate{DNSNames: []string{"localhost"}})
-	if said := offerToANewNode(t, "localhost", flags...); strings.Contains(said, "x509") {
+	if said := offerToANewNode(t, "localhost", flags...); !strings.HasPrefix(said, "took") {
 		t.Errorf("a node distrusts its peer: %s", said)
 	}
 }
@@ -49,7 +47,7 @@ func TestANodeIsReachedByItsNameAndNotByTheAddressFromWhichItDials(t *testing.T)
 		t.Skip(err)
 	}
 	listener.Close()
-	if said := offerToANewNode(t, name); strings.Contains(said, "from=http://127.0.0.1:") {
+	if said := offerToANewNode(t, name); !strings.Contains(said, "from=http://"+name+":") {
 		t.Errorf("a node is offered by an address that is not its name: %s", said)
 	}
 }
