@@ -109,19 +109,22 @@ func monitorCommand() *cobra.Command {
 
 func markCommand() *cobra.Command {
 	var lasts time.Duration
-	var copiesAfresh bool
+	var fault part.Fault
 	command := partCommand("mark NAME", "Tell an observed run that a fault begins now",
 		func(ctx context.Context, observer string, args []string) error {
 			if lasts < 0 {
 				return errors.New("--for must not be negative")
 			}
-			return part.Mark(ctx, observer, args[0], lasts, copiesAfresh)
+			fault.Name = args[0]
+			return part.Mark(ctx, observer, fault, lasts)
 		})
 	command.Args = cobra.ExactArgs(1)
 	command.Flags().DurationVar(&lasts, "for", 0, "how long until it is undone; the recovery is found by itself")
+	command.Flags().StringSliceVar(&fault.Nodes, "nodes", nil,
+		"the `hosts` or addresses that it hits, whose clients alone count in the recovery (default: all)")
 	// This tells the lab that versions no longer say what a client holds. It is off because most faults keep the copy;
 	// turn it on for one that loses the slot. It has no measured gain and no journal entry.
-	command.Flags().BoolVar(&copiesAfresh, "copies-afresh", false,
+	command.Flags().BoolVar(&fault.CopiesAfresh, "copies-afresh", false,
 		"the nodes must copy the database again, as after a failover that loses their slot")
 	return command
 }

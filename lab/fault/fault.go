@@ -32,6 +32,8 @@ var faults = map[string]fault{
 	"kill-node":         {inject: killNode, touches: nodes},
 	"pause-node":        {inject: pauseNode, touches: nodes, least: 8},
 	"stall-node":        {inject: stallNode, touches: nodes, least: 14},
+	slowMachineName:     {inject: slowMachine, touches: nodes, least: 20},
+	stormName:           {inject: storm, touches: nodes, least: 20},
 	"cut-node":          {inject: cutNode, touches: nodes, needs: apart | wires, least: 32},
 	"cut-from-log":      {inject: cutFromLog, touches: nodes, needs: apart | wires, least: 14},
 	"cut-from-postgres": {inject: cutFromPostgres, touches: nodes, needs: apart | postgresWires, least: 14},

@@ -28,7 +28,8 @@ const (
 func mixable() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool {
 		return faults[name].needs&(smallDisks|slowReaders) != 0 || strings.HasPrefix(name, migrateName) ||
-			strings.HasPrefix(name, "cut-from-") || name == wipeAllName || name == newEpochName
+			strings.HasPrefix(name, "cut-from-") || name == wipeAllName || name == newEpochName ||
+			name == stormName || name == slowMachineName
 	})
 }
 

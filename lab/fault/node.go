@@ -17,7 +17,7 @@ const noticed = 6
 // others, it is started again at once.
 func killNode(ctx context.Context, s *Stage) error {
 	node, alone := s.PickNode(ctx), len(s.Nodes) == 1
-	err := s.Injure(ctx, 0.3, "kill "+node.Name, droppedClients, func() error {
+	err := s.on(node).Injure(ctx, 0.3, "kill "+node.Name, droppedClients, func() error {
 		node.Kill()
 		if alone {
 			return revive(ctx, node)
@@ -33,7 +33,7 @@ func killNode(ctx context.Context, s *Stage) error {
 // pauseNode freezes a node. It wakes with sockets and records of groups that have long been elsewhere.
 func pauseNode(ctx context.Context, s *Stage) error {
 	node := s.PickNode(ctx)
-	return s.Injure(ctx, 0.2, "pause "+node.Name, droppedClients, func() error {
+	return s.on(node).Injure(ctx, 0.2, "pause "+node.Name, droppedClients, func() error {
 		node.Pause()
 		s.Hold(ctx, 0.3, noticed)
 		node.Resume()
@@ -45,7 +45,7 @@ func pauseNode(ctx context.Context, s *Stage) error {
 func stallNode(ctx context.Context, s *Stage) (err error) {
 	for _, at := range []float64{0, 0.4, 0.8} {
 		node := s.PickNode(ctx)
-		err = errors.Join(err, s.Injure(ctx, at, "stall "+node.Name, s.handedOver(), func() error {
+		err = errors.Join(err, s.on(node).Injure(ctx, at, "stall "+node.Name, s.handedOver(), func() error {
 			node.Pause()
 			s.Hold(ctx, 0, 1)
 			node.Resume()
@@ -86,7 +86,7 @@ func cutNode(ctx context.Context, s *Stage) error {
 			}
 			return held
 		}
-		err := s.Injure(ctx, at, "cut "+node.Name+cut.name, cut.proof, func() error {
+		err := s.on(node).Injure(ctx, at, "cut "+node.Name+cut.name, cut.proof, func() error {
 			if cut.clients != 0 {
 				defer s.hindered(node, s.clock.Now())
 			}
@@ -120,7 +120,7 @@ func (s *Stage) cutOff(ctx context.Context, from string, wiresOf func(*devcluste
 		return errors.New("this fault needs --nodes 2 or more")
 	}
 	node := s.PickNode(ctx)
-	return s.Injure(ctx, 0.1, "cut "+node.Name+" off from "+from, s.handedOver(), func() error {
+	return s.on(node).Injure(ctx, 0.1, "cut "+node.Name+" off from "+from, s.handedOver(), func() error {
 		for _, w := range wiresOf(node) {
 			w.setCut(toServer | toCaller)
 			defer w.setCut(0)
@@ -148,7 +148,7 @@ func (s *Stage) handedOver() proof {
 // wipeNode replaces a node by one with an empty disk.
 func wipeNode(ctx context.Context, s *Stage) error {
 	node := s.PickNode(ctx)
-	return s.Injure(ctx, 0.3, "wipe "+node.Name, droppedClients, func() error {
+	return s.on(node).Injure(ctx, 0.3, "wipe "+node.Name, droppedClients, func() error {
 		if err := errors.Join(node.Wipe(), revive(ctx, node)); err != nil {
 			return err
 		}
@@ -187,7 +187,7 @@ func rollingRestart(ctx context.Context, s *Stage) error {
 		drained := func(w report.Window) error {
 			return judgeDrain(w, hasClients, handedOver, s.alone && len(others) > 0)
 		}
-		err := s.Injure(ctx, at, "restart "+node.Name, drained, func() error {
+		err := s.on(node).Injure(ctx, at, "restart "+node.Name, drained, func() error {
 			before := stat(ctx, "clients_prepared", others...)
 			err := revive(ctx, node)
 			handedOver = stat(ctx, "clients_prepared", others...) > before

@@ -39,6 +39,7 @@ type Stage struct {
 	length time.Duration
 	random *rand.Rand // belongs to the goroutine that injects
 
+	hit        []string     // as part.Fault.Nodes
 	migrating  bool         // its injuries are migrations
 	cued       bool         // each injury waits for a migration to begin
 	last       bool         // the load is needed only until the end of this span
@@ -105,6 +106,15 @@ func (s *Stage) next(length time.Duration) *Stage {
 	return &next
 }
 
+// on returns the stage for an injury that can cost only the clients of some nodes their connections.
+func (s *Stage) on(nodes ...*devcluster.Process) *Stage {
+	on := *s
+	for _, node := range nodes {
+		on.hit = append(slices.Clip(on.hit), s.dialedAs(node))
+	}
+	return &on
+}
+
 // At waits until this share of the span has passed.
 func (s *Stage) At(ctx context.Context, share float64) error {
 	measure.Sleep(ctx, s.clock.Until(s.start.Add(time.Duration(share*float64(s.length)))))
@@ -157,7 +167,8 @@ func (s *Stage) Injure(ctx context.Context, at float64, name string, proof proof
 	}
 	slog.Info("fault", "name", name)
 	afresh := name == allWiped || name == epochEnded
-	done := &injury{part.Fault{Name: name, From: s.clock.Now(), Migration: s.migrating, CopiesAfresh: afresh}, proof}
+	mark := part.Fault{Name: name, From: s.clock.Now(), Nodes: s.hit, Migration: s.migrating, CopiesAfresh: afresh}
+	done := &injury{mark, proof}
 	if err := do(); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/dev/workload"
@@ -87,22 +88,42 @@ func (c *crowd) churn(ctx context.Context, rate float64) {
 	random := c.random(actStreams)
 	workload.Arrivals(ctx, func() float64 { return random.ExpFloat64() / rate }, func(due time.Time) {
 		for range drawsForLeaver {
-			seat := random.IntN(len(c.seats))
-			u := c.seats[seat].Load()
-			if u.scenario != nil || !u.retire() {
-				continue
+			if c.replace(random.IntN(len(c.seats)), c.clock.At(due)) {
+				c.tally.Add(measure.Arrivals, c.clock.Now(), 1)
+				return
 			}
-			c.leaving.Go(func() { u.leave(false) })
-			c.resting = append(c.resting, u.who)
-			if err := c.seat(seat, c.clock.At(due), measure.FirstLoad, func() {}); err != nil {
-				c.miss(measure.NeverLoaded, c.clock.At(due), err)
-			}
-			c.tally.Add(measure.Arrivals, c.clock.Now(), 1)
-			return
 		}
 		c.miss(measure.NeverLoaded, c.clock.At(due), "no client was idle enough to give up its place")
 		c.tally.Add(measure.Arrivals, c.clock.Now(), 1)
 	})
+}
+
+// replace gives a seat to a new user, unless its present one is waiting for something.
+func (c *crowd) replace(seat int, due measure.Time) bool {
+	c.seating.Lock()
+	defer c.seating.Unlock()
+	u := c.seats[seat].Load()
+	if u.scenario != nil || !u.retire() {
+		return false
+	}
+	c.leaving.Go(func() { u.leave(false) })
+	c.resting = append(c.resting, u.who)
+	if err := c.seat(seat, due, measure.FirstLoad, func() {}); err != nil {
+		c.miss(measure.NeverLoaded, due, err)
+	}
+	return true
+}
+
+// storm keeps half of the seats arriving whenever it is told to, and so offers the nodes more than any can load. It passes
+// over full clients, each of which leaves a history.
+func (c *crowd) storm(ctx context.Context, ends *atomic.Int64) {
+	for measure.Sleep(ctx, 100*time.Millisecond) {
+		for seat := 0; seat < len(c.seats) && c.clock.Now() < measure.Time(ends.Load()); seat += 2 {
+			if !c.roles[seat].full {
+				c.replace(seat, c.clock.Now())
+			}
+		}
+	}
 }
 
 // watchSelf files the counters under their seconds, and measures the delay that this process adds to a frame, by

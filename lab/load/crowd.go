@@ -54,8 +54,9 @@ type crowd struct {
 
 	seats   []atomic.Pointer[user]
 	roles   []role            // by seat
-	resting []workload.Client // belongs to whoever seats users: first the ramp, then the churn
+	resting []workload.Client // belongs to the ramp, and is then guarded by seating
 	serial  uint64            // likewise
+	seating sync.Mutex
 	leaving sync.WaitGroup
 
 	stopped    atomic.Bool // no more navigation
@@ -108,6 +109,7 @@ func Clients(
 	loading := link.Load(ctx, schedule)
 	acting.Go(func() { guests.act(loading) })
 	acting.Go(func() { driller.drillUnderLoad(loading) })
+	acting.Go(func() { c.storm(loading, &link.StormEnds) })
 	c.act(loading)
 	acting.Wait()
 	c.await(ctx, (*user).isQuiet)

@@ -56,6 +56,8 @@ type Load struct {
 	Healthy func(addr string) int
 	// Leaning returns how many of those were sure to resume by a record.
 	Leaning func(addr string) int
+	// Storm has half of the clients replaced as soon as they have loaded, until some time.
+	Storm func(until measure.Time)
 	// Release lets the load stop once the measured seconds are over. Until then, or until Injure returns, it goes on.
 	Release func()
 }
@@ -230,7 +232,9 @@ func (o *observer) measure(ctx context.Context, schedule part.Schedule) error {
 		o.tell(part.Writers, part.Order{Stop: true})
 	})
 	if o.Injure != nil && ctx.Err() == nil {
-		faults, hindrances, err := o.Injure(ctx, Load{Clock: o.clock, Healthy: o.healthy, Leaning: o.leaning, Release: release})
+		storm := func(until measure.Time) { o.tell(part.Clients, part.Order{Storm: until}) }
+		load := Load{Clock: o.clock, Healthy: o.healthy, Leaning: o.leaning, Storm: storm, Release: release}
+		faults, hindrances, err := o.Injure(ctx, load)
 		if err != nil {
 			o.fail(fmt.Errorf("the fault went wrong: %w", err))
 		}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/lab/measure"
@@ -24,6 +25,7 @@ type Link struct {
 	Schedule   chan Schedule
 	Commits    chan []Commit
 	Finish     chan struct{} // closed once the run's last commit is in Commits
+	StormEnds  atomic.Int64  // the latest Order.Storm
 
 	pongs chan *Pong
 	stop  chan struct{}
@@ -78,6 +80,8 @@ func (l *Link) receive(ctx context.Context) error {
 			l.Assignment <- order.Assignment
 		case order.Schedule != nil:
 			l.Schedule <- *order.Schedule
+		case order.Storm != 0:
+			l.StormEnds.Store(int64(order.Storm))
 		case order.Stop:
 			close(l.stop)
 		case order.Finish:

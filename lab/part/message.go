@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,8 +32,9 @@ type Order struct {
 	Commits    []Commit
 	Assignment *Assignment
 	Schedule   *Schedule
-	Stop       bool // no fault needs the load any longer
-	Finish     bool // every commit of the run has been sent
+	Storm      measure.Time // until when half of the clients are to be replaced as soon as they have loaded
+	Stop       bool         // no fault needs the load any longer
+	Finish     bool         // every commit of the run has been sent
 }
 
 // News is a message to the observer. They come in the order of these fields, with Ping and Status at any time.
@@ -91,9 +93,17 @@ type Fault struct {
 	Name     string
 	From, To measure.Time
 	Current  measure.Time // when the nodes were current again, if that is known
+	// Nodes are those whose clients it can have hit: each an address that clients dial, or the host of some. None stands for all.
+	Nodes []string
 
 	Migration    bool // it is a migration, and harms no process
 	CopiesAfresh bool // a node must copy the database anew, so versions no longer tell what a client holds
+}
+
+// Hits reports whether the fault can have cost a client its connection to an address.
+func (f Fault) Hits(addr string) bool {
+	host, _, _ := net.SplitHostPort(addr)
+	return len(f.Nodes) == 0 || slices.Contains(f.Nodes, addr) || slices.Contains(f.Nodes, host)
 }
 
 // Commit is one commit as the lab's slot saw it.

@@ -60,16 +60,17 @@ func flagValue(args []string, flag string, pid int) string {
 	return fmt.Sprint(pid)
 }
 
-// Mark tells the observer that a fault begins now, and is undone after so long. See Fault for copiesAfresh.
-func Mark(ctx context.Context, observer, name string, lasts time.Duration, copiesAfresh bool) error {
+// Mark tells the observer that a fault begins now, and is undone after so long.
+func Mark(ctx context.Context, observer string, fault Fault, lasts time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
 	ctx, link, err := Join(ctx, observer, Marker)
 	if err != nil {
 		return err
 	}
-	now := link.Clock.Now()
-	err = link.Send(News{Fault: &Fault{Name: name, From: now, To: now.Add(lasts), CopiesAfresh: copiesAfresh}})
+	fault.From = link.Clock.Now()
+	fault.To = fault.From.Add(lasts)
+	err = link.Send(News{Fault: &fault})
 	<-ctx.Done() // the observer hangs up once it has the mark
 	return err
 }

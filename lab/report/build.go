@@ -166,7 +166,7 @@ func (b *builder) hotRow(wanted func(measure.Second) bool) Waits {
 func (b *builder) where() {
 	var faults []where.Fault
 	for _, w := range b.windows {
-		faults = append(faults, where.Fault{From: w.From, Outages: w.outages})
+		faults = append(faults, where.Fault{From: w.From, Outages: w.own})
 	}
 	b.report.Where = where.Of(b.Observation, b.calm, faults)
 }

@@ -14,7 +14,7 @@ const (
 	lateMS     = 1000
 )
 
-// Recovery is the worst of the run's faults.
+// Recovery is the worst of the run's faults. It counts only the clients of the nodes that each has hit.
 type Recovery struct {
 	Seconds     float64 `json:"seconds"`      // from a fault until its last client was current
 	ResentShare float64 `json:"resent_share"` // bytes to resume, as a share of those clients' first loads
@@ -56,6 +56,10 @@ type window struct {
 	part.Fault
 	recovered measure.Time
 	outages   []measure.Outage
+
+	// The same, without the clients of nodes that the fault has not hit.
+	ownRecovered measure.Time
+	own          []measure.Outage
 }
 
 func (b *builder) failing(s measure.Second) bool {
@@ -68,23 +72,32 @@ func (w window) has(s measure.Second) bool {
 
 func (b *builder) findWindows() {
 	for _, fault := range b.Faults {
-		b.windows = append(b.windows, window{Fault: fault, recovered: max(fault.Current, b.endOfStall(fault))})
+		current := max(fault.Current, b.endOfStall(fault))
+		b.windows = append(b.windows, window{Fault: fault, recovered: current, ownRecovered: current})
 	}
 	slices.SortStableFunc(b.windows, func(a, b window) int { return cmp.Compare(a.From, b.From) })
 	outages := slices.SortedFunc(slices.Values(b.Tally.Outages), func(a, b measure.Outage) int {
 		return cmp.Compare(a.Lost, b.Lost)
 	})
 	for _, outage := range outages {
-		for i := len(b.windows) - 1; i >= 0; i-- {
-			w := &b.windows[i]
-			belongs := outage.Lost <= max(w.To.Add(noticeTime), w.recovered)
-			if outage.Lost >= w.From.Add(-2*b.ClockDoubt) && belongs {
-				w.outages = append(w.outages, outage)
-				w.recovered = max(w.recovered, backAt(outage))
-				break
+		if w := b.windowOf(outage); w != nil {
+			w.outages, w.recovered = append(w.outages, outage), max(w.recovered, backAt(outage))
+			if w.Hits(outage.Left) {
+				w.own, w.ownRecovered = append(w.own, outage), max(w.ownRecovered, backAt(outage))
 			}
 		}
 	}
+}
+
+// windowOf returns the latest window in which an outage began, or nil.
+func (b *builder) windowOf(outage measure.Outage) *window {
+	for i := len(b.windows) - 1; i >= 0; i-- {
+		w := &b.windows[i]
+		if outage.Lost >= w.From.Add(-2*b.ClockDoubt) && outage.Lost <= max(w.To.Add(noticeTime), w.recovered) {
+			return w
+		}
+	}
+	return nil
 }
 
 func backAt(o measure.Outage) measure.Time {
@@ -123,9 +136,9 @@ func (b *builder) failure() {
 		stall := round(b.Tally.Sum(w.has, deliveries...).Max / 1000)
 		failure.Windows = append(failure.Windows,
 			Window{w.Name, seconds(w.From), seconds(w.To), seconds(w.recovered), len(w.outages), stall})
-		recovery.Seconds = max(recovery.Seconds, round(w.recovered.MS(w.From)/1000))
+		recovery.Seconds = max(recovery.Seconds, round(w.ownRecovered.MS(w.From)/1000))
 		var back measure.Histogram
-		for _, outage := range w.outages {
+		for _, outage := range w.own {
 			back.Add(backAt(outage).MS(w.From), 1)
 			recovery.Clients++
 			if outage.Back != 0 {
