@@ -93,6 +93,19 @@ func ReplaceIDs(text []byte, replace func(id []byte) []byte) []byte {
 	return append(replaced, text[done:]...)
 }
 
+// LongNumbers returns the numbers in some JSON that have the form of a temporary id, and are no part of a longer one.
+func LongNumbers(text []byte) (numbers []string) {
+	if !hasLongNumber(text) {
+		return nil
+	}
+	for _, at := range jsonToken.FindAllIndex(text, -1) {
+		if token := text[at[0]:at[1]]; IsTemporaryID(token) && (at[0] == 0 || text[at[0]-1] != '.') {
+			numbers = append(numbers, string(token))
+		}
+	}
+	return numbers
+}
+
 // FirstIDs returns the temporary id of the first row that a write inserts into each table, or nil if it has no block.
 // Later rows count up from that. A table's slot is the first free one from its hash.
 func (w *Write) FirstIDs() map[string]int64 {

@@ -26,6 +26,8 @@ const (
 	MaxUnanswered = 3000
 	// MaxBases is how many Write.Bases a write may have, not counting those of a line that it names twice.
 	MaxBases = 256
+	// MaxHeldRuns is how many of a hello's HeldRuns a node looks up.
+	MaxHeldRuns = 256
 	// MaxFormer is how many of a hello's former ids a node looks up.
 	MaxFormer = 16
 )
@@ -59,19 +61,20 @@ type Hello struct {
 	Held     *Held    `json:"held,omitempty"`
 	Content  Content  `json:"content,omitempty"` // in place of Held; with neither, the replica is reset
 	Settled  uint64   `json:"settled,omitempty"`
-	Former   []string `json:"former,omitempty"`  // ids that it has given up, and whose inserts it relies on; newest first
-	Movable  bool     `json:"movable,omitempty"` // it knows other nodes, and none has just sent it here
-	Places   bool     `json:"places,omitempty"`  // it takes a Place
-	Placed   bool     `json:"placed,omitempty"`  // it has had one, and has dialed by it
-	Deflate  bool     `json:"deflate,omitempty"` // it can read compressed patches
-	Subset   bool     `json:"subset,omitempty"`  // of a large schema, it needs only the tables of its queries
-	Tables   []string `json:"tables,omitempty"`  // and these
-	Edits    bool     `json:"edits,omitempty"`   // it can read a patch's edits
-	Once     bool     `json:"once,omitempty"`    // it reads its answers and leaves, so it needs no record
-	Holds    bool     `json:"holds,omitempty"`   // it keeps a write that is settled as WriteHeld; if not, it may only read
-	Parts    bool     `json:"parts,omitempty"`   // it takes long frames in parts, and rows ahead of their patch
-	Spare    bool     `json:"spare,omitempty"`   // it answers an Invite
-	Ahead    Content  `json:"ahead,omitempty"`   // the bundles that came ahead on earlier sockets, and whose patch did not
+	Former   []string `json:"former,omitempty"`    // ids that it has given up, and whose inserts it relies on; newest first
+	HeldRuns []string `json:"held_runs,omitempty"` // of the origins of its held writes
+	Movable  bool     `json:"movable,omitempty"`   // it knows other nodes, and none has just sent it here
+	Places   bool     `json:"places,omitempty"`    // it takes a Place
+	Placed   bool     `json:"placed,omitempty"`    // it has had one, and has dialed by it
+	Deflate  bool     `json:"deflate,omitempty"`   // it can read compressed patches
+	Subset   bool     `json:"subset,omitempty"`    // of a large schema, it needs only the tables of its queries
+	Tables   []string `json:"tables,omitempty"`    // and these
+	Edits    bool     `json:"edits,omitempty"`     // it can read a patch's edits
+	Once     bool     `json:"once,omitempty"`      // it reads its answers and leaves, so it needs no record
+	Holds    bool     `json:"holds,omitempty"`     // it keeps a write that is settled as WriteHeld; if not, it may only read
+	Parts    bool     `json:"parts,omitempty"`     // it takes long frames in parts, and rows ahead of their patch
+	Spare    bool     `json:"spare,omitempty"`     // it answers an Invite
+	Ahead    Content  `json:"ahead,omitempty"`     // the bundles that came ahead on earlier sockets, and whose patch did not
 }
 
 // Prepare asks a node to open the views of a client that another node still serves. The node answers Prepared, and the
@@ -219,6 +222,8 @@ type Welcome struct {
 	TimeMS int64 `json:"time_ms,omitempty"`
 	// Former has the ledger's last write under each of the hello's former ids. It leaves out an id that the ledger lacks.
 	Former map[string]uint64 `json:"former,omitempty"`
+	// Tried answers the hello's HeldRuns, unless Postgres could not be asked.
+	Tried Tried `json:"tried,omitempty"`
 	// Presence says that the node takes Enter, Here and Leave.
 	Presence bool `json:"presence,omitempty"`
 }

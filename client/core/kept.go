@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/levada-sync/levada/protocol"
 )
@@ -115,6 +116,26 @@ func (l *keptList) find(ref uint64) (place int, err error) {
 		return 0, ErrNotKept
 	}
 	return place, nil
+}
+
+// heldRuns returns the runs about which a hello asks.
+func (l *keptList) heldRuns() (runs []string) {
+	for _, k := range l.writes {
+		run, _, _ := strings.Cut(k.Write.Origin, ".")
+		if k.held() && run != "" && !k.Write.Unsure && len(runs) < protocol.MaxHeldRuns && !slices.Contains(runs, run) {
+			runs = append(runs, run)
+		}
+	}
+	return runs
+}
+
+// hearOfTries marks the held writes of which Postgres has settled another try.
+func (ws *writes) hearOfTries(tried protocol.Tried) {
+	for i := range ws.kept.writes {
+		if k := &ws.kept.writes[i]; k.held() && !k.Write.Unsure && tried.Has(k.Write.Origin) {
+			k.Write.Unsure, ws.kept.changed, ws.kept.revised, ws.driver.out.Save = true, true, true, true
+		}
+	}
 }
 
 // Kept returns the held and rejected writes, oldest first. Effects.Kept says when they change.

@@ -360,3 +360,18 @@ func TestABackupAsksOnceWhetherAWriteWhoseEntryIsGoneWasHeld(t *testing.T) {
 	}
 	h.keeps("2:held")
 }
+
+func TestAHeldWriteMayBeSavedOnceAWelcomeTellsOfAnotherTry(t *testing.T) {
+	h := storedHarness(t)
+	run := h.writes.launch
+	h.write(deleteNote)
+	h.write(deleteNote)
+	h.patch(settling(protocol.WriteHeld, 2, 1, 2), nil)
+	if hello := h.reconnect(); fmt.Sprint(hello.HeldRuns) != "["+run+"]" {
+		t.Errorf("the hello asks about %v", hello.HeldRuns)
+	}
+	h.writes.hearOfTries(protocol.Tried{run: {{2, 9}}})
+	h.take()
+	h.crashToParts()
+	h.keeps("1:held 2:held?")
+}

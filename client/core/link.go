@@ -70,7 +70,7 @@ func (c *Core) hello() (_ *protocol.Hello, rest []uint32) {
 		Schema: c.synced.schema.id, Position: c.position, Settled: c.writes.settled, Movable: c.driver.link.Movable(),
 		Places: true, Placed: c.driver.link.Placed(),
 		Line: c.writes.line, Former: c.writes.former.clients(), Deflate: true, Subset: true, Tables: c.config.Tables,
-		Edits: true, Holds: true, Parts: true, Spare: true,
+		HeldRuns: c.writes.kept.heldRuns(), Edits: true, Holds: true, Parts: true, Spare: true,
 	}, rest
 }
 

@@ -1,10 +1,13 @@
 package core
 
 import (
+	"bytes"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -15,6 +18,43 @@ import (
 // A trail has no more steps than this.
 const mostFollowed = 100
 
+// noteUnmadeOfEarlier is noteUnmade for the guesses of an earlier release, which did not store the ids that it had drawn. A new
+// row's key was drawn if a backend cannot know it: it is in no argument, claim or synced row.
+func (ws *writes) noteUnmadeOfEarlier(w *pendingWrite, synced func() map[string]bool) {
+	for _, op := range w.Shows {
+		if w.As != "" || op.Insert == "" {
+			continue
+		}
+		key, fits := ws.synced.replica.OnlyKey(op)
+		for _, literal := range key.Row {
+			id := bytes.Trim(literal, `"`)
+			if fits && protocol.IsTemporaryID(id) && !ws.hasGiven(id) && !bytes.Contains(w.Args, id) && !synced()[string(id)] {
+				ws.remember(madeID{Temporary: string(id)})
+			}
+		}
+	}
+}
+
+// syncedNumbers returns the numbers in the claims and the confirmed rows that have the form of a temporary id.
+func (ws *writes) syncedNumbers() map[string]bool {
+	numbers := map[string]bool{}
+	note := func(text []byte) {
+		for _, number := range protocol.LongNumbers(text) {
+			numbers[number] = true
+		}
+	}
+	for _, claim := range ws.synced.claims {
+		note(claim)
+	}
+	tables := ws.synced.replica.Schema().Tables
+	for item, data := range ws.synced.confirmed() {
+		for column := range tables[item.Table].Columns {
+			note(tables[item.Table].Type(column).AppendJSON(nil, row.Row(data).Cell(column)))
+		}
+	}
+	return numbers
+}
+
 // noteNameless adds to the stored writes what they would otherwise lose as the earlier ones leave.
 func (ws *writes) noteNameless() {
 	rows := ws.synced.replica
@@ -23,8 +63,9 @@ func (ws *writes) noteNameless() {
 	}
 	earlier := map[replica.Item][]string{}
 	var runs []string
+	synced := sync.OnceValue(ws.syncedNumbers)
 	note := func(w *pendingWrite) {
-		if w.As != "" || w.Origin == "" {
+		if ws.noteUnmadeOfEarlier(w, synced); w.As != "" || w.Origin == "" {
 			return
 		}
 		isNoted := len(w.RetryOps) > 0

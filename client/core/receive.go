@@ -112,6 +112,7 @@ func (c *Core) receiveWelcome(w *protocol.Welcome) error {
 	}
 	c.welcome, c.writes.early.sending = w, false
 	c.writes.hearOfFormer(w.Former)
+	c.writes.hearOfTries(w.Tried)
 	return nil
 }
 

@@ -112,12 +112,31 @@ func withBody(write protocol.Write, u *protocol.Unresolved) *protocol.Write {
 	return &write
 }
 
+// lacksID is rejected in a write's place. Clients know its words.
+var lacksID = protocol.Unresolved{Ops: []protocol.Op{{Delete: "(a write that lacks an id)", Row: map[string]json.RawMessage{}}}}
+
+// withoutForeignIDs puts that in the place of a mutator whose arguments have a temporary id of another client.
+func (w *Writer) withoutForeignIDs(ctx context.Context, owner string, p pending, patient bool) (*protocol.Write, error) {
+	numbers := protocol.LongNumbers(p.write.Args)
+	if len(numbers) == 0 {
+		return p.write, nil
+	}
+	ask := statement{
+		sql: "SELECT levada.were_temporary($1, $2)", args: [][]byte{[]byte(owner), []byte("{" + strings.Join(numbers, ",") + "}")},
+	}
+	r := w.pool.run(ctx, attempt{user: p.user(), patient: patient, statements: []statement{w.history.expectLedger(), ask}})
+	if r.err == nil && r.verdict == "t" {
+		return withBody(*p.write, &lacksID), nil
+	}
+	return p.write, r.err
+}
+
 // resolve returns the write that is to run. That is its unresolved body, if Postgres has a real id for each temporary one
 // in it. Otherwise it is the write itself, whose own operations the client has made so that they are rejected.
 func (w *Writer) resolve(ctx context.Context, owner string, p pending, patient bool) (*protocol.Write, error) {
 	u := p.write.Unresolved
 	if u == nil {
-		return p.write, nil
+		return w.withoutForeignIDs(ctx, owner, p, patient)
 	}
 	blocks := slices.Concat([]int64{0}, u.Uses, p.write.Lacks) // never JSON's null
 	slices.Sort(blocks)

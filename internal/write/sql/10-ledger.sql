@@ -53,6 +53,15 @@ BEGIN
       AND owner = whose AND write <= last AND m.ledger = levada.ledger_number());
 END $$;
 
+-- were_temporary says whether any of some numbers has stood for a row that one of a user's clients has inserted.
+CREATE OR REPLACE FUNCTION levada.were_temporary(whose text, numbers text[]) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM levada.made m
+    WHERE block = ANY(ARRAY(SELECT number::bigint / {{ids_per_block}} FROM unnest(numbers) number)) AND ids ?| numbers
+      AND (SELECT owner FROM levada.ledger l WHERE l.client = m.client) = whose);
+END $$;
+
 -- evict leaves a user with at most so many rows of the new client's kind: its own, and those that were touched last. It waits for no
 -- row, so a user has a few more for as long as its clients are in the middle of writes.
 CREATE OR REPLACE FUNCTION levada.evict(whose text, most int, spared text) RETURNS void LANGUAGE plpgsql AS $$

@@ -61,6 +61,22 @@ BEGIN
   ON CONFLICT (owner, run) DO UPDATE SET numbers = excluded.numbers;
 END $$;
 
+-- tried returns protocol.Tried for some of a user's runs: the origins whose retries would be 'restored'.
+CREATE OR REPLACE FUNCTION levada.tried(whose text, runs jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (
+    WITH waiting AS (
+      SELECT split_part(origin, '.', 1) AS run, range_agg(int8range(number, number, '[]')) AS numbers
+      FROM levada.held, LATERAL (SELECT split_part(origin, '.', 2)::bigint) n (number) WHERE owner = whose GROUP BY 1)
+    SELECT jsonb_object_agg(asked, (
+      SELECT coalesce(jsonb_agg(jsonb_build_array(lower(r), upper(r) - 1)), '[]')
+      FROM levada.origin o, unnest(int8multirange(int8range(1, o.last, '[]'))
+        - coalesce((SELECT numbers FROM waiting WHERE run = o.run), '{}')
+        - coalesce((SELECT numbers FROM levada.skipped WHERE owner = whose AND run = o.run), '{}')) r
+      WHERE o.owner = whose AND o.run = asked AND o.last > 0))
+    FROM jsonb_array_elements_text(runs) asked);
+END $$;
+
 -- objection returns why a write may be neither saved nor rejected: 'held', 'restored', or NULL. Its caller has the lock of its run.
 -- A write that the app has declared safe may run on a lost premise. But if it fails, the loss may be why, so it is held.
 CREATE OR REPLACE FUNCTION levada.objection(whose text, of_origin text, was_settled boolean, premise jsonb, fails boolean)

@@ -94,6 +94,9 @@ BEGIN
       RAISE program_limit_exceeded USING MESSAGE = 'the result of a write may have {{most_result_bytes}} bytes';
     ELSIF write ? 'first_ids' THEN
       made_rows := made_rows || levada.made_row(write->>'client', (write->'id')::bigint, write->'first_ids', coalesce(write->'ids', to_jsonb(pairs)));
+    ELSIF write ? 'own' THEN -- for were_temporary alone, so it needs no real ids
+      made_rows := made_rows || jsonb_build_array(write->'client', write->'id', (write->'own'->>0)::bigint / {{ids_per_block}},
+        (SELECT jsonb_object_agg(id, NULL::text) FROM jsonb_array_elements_text(write->'own') id));
     END IF;
     IF current_setting('levada.key', true) <> '' THEN
       PERFORM levada.keep_keyed_result(result);

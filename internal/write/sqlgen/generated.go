@@ -93,6 +93,28 @@ func (ids *temporaryIDs) resolve(o *operation) *protocol.Error {
 	return nil
 }
 
+// ErrForeignID rejects a write with a temporary id that another of its user's clients has made.
+var ErrForeignID = protocol.Errorf(protocol.MissingID, "it uses a temporary id that its client does not know; pass on only real ids")
+
+// foreignIn returns the numbers of an operation that could be temporary ids of other writes.
+func (ids *temporaryIDs) foreignIn(op protocol.Op) (numbers []string) {
+	for _, value := range op.Row {
+		numbers = append(numbers, protocol.LongNumbers(value)...)
+	}
+	slices.Sort(numbers)
+	return slices.DeleteFunc(slices.Compact(numbers), func(number string) bool { return ids.known[number] })
+}
+
+// refuseForeignIDs adds the test of those, if there are any.
+func (t *transaction) refuseForeignIDs(o *operation, owner string, numbers []string) {
+	if len(numbers) > 0 {
+		t.statements = append(t.statements, o.statement(func(b *changeBuilder) {
+			b.add("SELECT levada.expect(CASE WHEN levada.were_temporary(", b.arg([]byte(owner)), ", ", b.texts(numbers), ") THEN ",
+				b.refusal(ErrForeignID), " ELSE ", sqlOK, " END)")
+		}))
+	}
+}
+
 // generatedID is the column of an insert that Postgres fills in, and the temporary id that stands for its value.
 type generatedID struct {
 	column    int
@@ -187,10 +209,18 @@ type result struct {
 	Origin   string           `json:"origin,omitempty"`
 	Inserted [][2]string      `json:"inserted,omitempty"`
 	FirstIDs map[string]int64 `json:"first_ids,omitempty"`
+	// Own has the temporary ids of those inserts, if they have no block but are a device's.
+	Own []string `json:"own,omitempty"`
 }
 
 func (ids *temporaryIDs) result(w Write) result {
-	return result{w.Client, w.ID, w.Origin, ids.inserted, w.FirstIDs()}
+	r := result{Client: w.Client, ID: w.ID, Origin: w.Origin, Inserted: ids.inserted, FirstIDs: w.FirstIDs()}
+	for _, insert := range ids.inserted {
+		if id := insert[1][len(ids.prefix):]; r.FirstIDs == nil && w.Key == "" && protocol.IsTemporaryID([]byte(id)) {
+			r.Own = append(r.Own, id)
+		}
+	}
+	return r
 }
 
 // report follows the last write. It puts the ids that the writes have made in the ledger, as protocol.Results.

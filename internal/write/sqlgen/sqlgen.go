@@ -248,6 +248,7 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 		if u := o.use(); !slices.Contains(t.uses, u) {
 			t.uses = append(t.uses, u)
 		}
+		t.refuseForeignIDs(o, w.Owner, ids.foreignIn(op))
 		if !o.inert {
 			t.follow(o, w, atStart[place])
 		}

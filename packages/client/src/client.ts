@@ -17,7 +17,7 @@ import { hintsFor } from "./write/hints.ts";
 import { groups, joinGroup, type Group, type GroupConfig } from "./tabs/group.ts";
 import type { Op } from "./write/op.ts";
 import { conditionIn, conditionOps, type Condition } from "./write/conditions.ts";
-import { blockName, blockOf, idsIn, idsOf, newBlock, serialColumn, wasGiven, withRealIds } from "./write/ids.ts";
+import { blockName, blockOf, idsIn, idsOf, newBlock, serialColumn, shareSpans, wasGiven, withRealIds } from "./write/ids.ts";
 import { decodeArgs, encodeArgs, type WriteConditions, type Mutators } from "./write/mutators.ts";
 import { withSame } from "./write/same.ts";
 import { withoutRepeatedTypes } from "./write/types.ts";
@@ -115,11 +115,17 @@ interface Submission {
 function usesOf({ screen }: Group, body: WriteBody): number[] | undefined {
   const uses = new Set<number>();
   let pending: Set<number | undefined> | undefined;
+  let hasAsked = false;
   for (const id of idsIn(JSON.stringify(body), screen.state.ids)) {
     const block = blockOf(id);
     if (block === body.block) continue;
     pending ??= new Set(screen.pending.map((write) => write.body.block));
-    if (wasGiven(Number(id)) || pending.has(block) || screen.state.ids?.[block]) uses.add(blockName(block));
+    const isKnown = () => wasGiven(Number(id)) || pending!.has(block) || screen.state.ids?.[block];
+    if (!isKnown() && !hasAsked) {
+      shareSpans();
+      hasAsked = true;
+    }
+    if (isKnown()) uses.add(blockName(block));
   }
   return uses.size > 0 ? [...uses] : undefined;
 }

@@ -28,6 +28,9 @@ export const unrecorded: Failure = {
   message: "the device had no room for the outcome",
 };
 
+/** By launch, the first and the last number of each range of origins that Postgres has settled, and does not hold. */
+export type Tried = Readonly<Record<string, readonly (readonly [number, number])[]>>;
+
 export interface GroupState {
   /** How many commits there have been. */
   commits: number;
@@ -57,6 +60,8 @@ export interface GroupState {
   ids?: SettledIds;
   /** For each block that has had real ids, oldest first. */
   idSources?: Readonly<Record<string, IdSource>>;
+  /** A node's last word on which held writes have had another try. */
+  tried?: Tried | undefined;
   /** The numbers of the writes that are to be held, since Postgres cannot tell whether it has saved them. */
   unsure?: readonly number[];
   /** It counts only while the rows' layout is a subset. */

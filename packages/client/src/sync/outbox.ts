@@ -12,10 +12,11 @@ import { tableOf, type Op } from "../write/op.ts";
 import { lacksTypes, typesIn, withTypes } from "../write/types.ts";
 import { sqlTable } from "../query/names.ts";
 import type { Schema } from "../query/schema.ts";
+import type { Listed } from "../view/kept.ts";
 import type { PendingWrite } from "../view/screen.ts";
 import type { Kept } from "../storage/kept.ts";
 import { END } from "../storage/log.ts";
-import { basisOf, OUTCOMES_KEPT, type GroupState, type Settlement } from "../storage/storage.ts";
+import { basisOf, OUTCOMES_KEPT, type GroupState, type Settlement, type Tried } from "../storage/storage.ts";
 import { blocksIn, messageOf, plainMessage, type Head } from "./envelope.ts";
 import type { Ledger } from "./patch.ts";
 import { addRealIds, hasAny, pruneRealIds } from "./realids.ts";
@@ -31,6 +32,9 @@ const idLost: Problem = {
   message: "storage failed while this write was pending; it may have been sent, or may be after a reload",
 };
 
+/** A node answers for so many. */
+const MAX_HELD_RUNS = 256;
+
 const NEEDS_HELD = "it uses the id of a row that a held write was to insert";
 const FORMER_DEFAULT = "it repeats a default that has changed";
 const MAYBE_SAVED = "it was sent before, and Postgres can no longer tell whether it was saved";
@@ -45,7 +49,7 @@ export interface StoredWrites {
   /** In order. It begins with those whose outcomes are not yet stored. */
   pending(): readonly PendingWrite[];
   /** The held and the rejected writes. */
-  kept(): readonly { readonly held: boolean; readonly body: WriteBody }[];
+  kept(): readonly Pick<Listed, "held" | "body" | "origin">[];
   /** The number of the first held write that a full device could not put on its list, or Infinity. */
   firstUnkept(): number;
   /** Whether a full device has settled a write by deleting it. */
@@ -267,6 +271,20 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     kept: [] as Kept[],
     forgetOldIds,
     noteFormerTypes,
+
+    /** The launches about which a hello asks. */
+    heldRuns(): string[] | undefined {
+      const runs = new Set(writes.kept().flatMap(({ held, origin }) => (held && launchOf(origin)) || []));
+      return runs.size > 0 ? [...runs].slice(0, MAX_HELD_RUNS) : undefined;
+    },
+
+    /** Takes the welcome's answer, if it has one. Returns whether the state has changed. */
+    hearOfTries(tried: Tried | undefined): boolean {
+      const before = JSON.stringify(state.tried);
+      if (tried) state.tried = tried;
+      else if (!outbox.heldRuns()) delete state.tried;
+      return JSON.stringify(state.tried) !== before;
+    },
 
     /** Marks as sent what is about to be, counting writes that are stored together with that mark. */
     reserve(adding: number): boolean {

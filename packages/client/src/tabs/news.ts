@@ -36,7 +36,7 @@ export function readNews(screen: Screen, schema: Schema, news: News, durable: bo
   takeWrites(screen, parse, news, durable);
   if (news.files) screen.files.take(news.files);
   screen.files.revisionWithQueue = news.files?.revision ?? screen.files.revisionWithQueue;
-  screen.kept.take(news.list, state.line, ({ number, json }) => parse(number, json).body);
+  screen.kept.take(news.list, state, ({ number, json }) => parse(number, json).body);
   for (const [number, [json, logged]] of news.untold ?? []) {
     if (screen.pending.some((write) => write.number === number)) continue;
     screen.miss(number, parse(number, json).body, news.outcomes.get(number) as Failure, logged);

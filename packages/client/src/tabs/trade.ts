@@ -5,7 +5,7 @@
  */
 import type { Problem, Status } from "../api.ts";
 import type { WriteBody } from "../write/guess.ts";
-import { givenSpans, noSpans, noteSpans, shareSpansWithTab } from "../write/ids.ts";
+import { givenSpans, noSpans, noteSpans, shareSpans } from "../write/ids.ts";
 import { repeatsFormerDefault } from "../write/omitted.ts";
 import { reversed, sqlWrite } from "../query/names.ts";
 import { fromText } from "../replica/bytes.ts";
@@ -156,7 +156,7 @@ export function newTrader(
   function requestFor(adding: readonly PendingWrite[], look: boolean, first: boolean): Request {
     const { leading, session } = lead;
     const resting = first || (retry && adding.length === 0);
-    if (first || given !== givenSpans()) shareSpansWithTab();
+    if (first || given !== givenSpans()) shareSpans();
     const { commits, settled } = screen.state;
     const commit = leading ? (owed ?? session?.take(adding.length)) : undefined;
     return {

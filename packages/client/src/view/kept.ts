@@ -1,5 +1,7 @@
 /** A tab's copy of the list of held and rejected writes. It changes in the same step as the pending writes. */
 import { isHeld, type Kept, type KeptList } from "../storage/kept.ts";
+import { own } from "../query/ast.ts";
+import type { GroupState, Tried } from "../storage/storage.ts";
 import { generationOf } from "../sync/basis.ts";
 import { liveRecord } from "../live.ts";
 import type { WriteBody } from "../write/guess.ts";
@@ -17,6 +19,7 @@ export function newKeptWrites() {
   const shown = liveRecord({ writes: [] as readonly Listed[] });
   let all: readonly Listed[] = [];
   let generation = generationOf();
+  let tried: Tried | undefined;
   /** Those that this tab has retried or discarded, and that storage has yet to take off. */
   const leaving = new Set<number>();
   /** A list that was read just before a discard may still have its write. */
@@ -24,7 +27,13 @@ export function newKeptWrites() {
   let changed = false;
 
   /** Within a generation, Postgres knows whether a write was saved. */
-  const mayBeSaved = (kept: Kept) => !!kept.unsure || (isHeld(kept) && generationOf(kept.basis) !== generation);
+  const mayBeSaved = (kept: Kept) =>
+    !!kept.unsure || (isHeld(kept) && (generationOf(kept.basis) !== generation || wasTried(kept)));
+
+  function wasTried({ origin = "" }: Kept): boolean {
+    const [launch, number] = origin.split(".");
+    return !!own(tried, launch!)?.some(([first, last]) => first <= Number(number) && Number(number) <= last);
+  }
 
   const kept = {
     /** That of the stored list, as this tab last read it. */
@@ -36,10 +45,11 @@ export function newKeptWrites() {
     subscribe: (listener: () => void) => shown.subscribe(() => listener()),
     tell: shown.tell,
 
-    /** Takes the stored list, unless that is as before, and the line of the stored rows. */
-    take(list: KeptList | undefined, line: string | undefined, bodyOf: (kept: Kept) => WriteBody): void {
-      if (!list && generationOf(line) === generation) return;
-      generation = generationOf(line);
+    /** Takes the stored list, unless that is as before, and the stored state. */
+    take(list: KeptList | undefined, state: GroupState, bodyOf: (kept: Kept) => WriteBody): void {
+      const isAsBefore = generationOf(state.line) === generation && JSON.stringify(state.tried) === JSON.stringify(tried);
+      if (!list && isAsBefore) return;
+      [generation, tried] = [generationOf(state.line), state.tried];
       const known = new Map(all.map((one) => [one.number, one]));
       all = (list?.writes ?? all)
         .filter(({ number }) => !discarded.has(number))

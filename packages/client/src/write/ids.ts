@@ -97,15 +97,16 @@ export const givenSpans = (): readonly Span[] => spans;
 export const noteSpans = (name: string, stored: readonly Span[]): void => void storedSpans.set(name, stored);
 
 /**
- * Keeps this page's spans for the later pages of its tab, and learns those of the earlier ones. A page without storage
- * has no other way to know an id that the app has kept, as in its URL.
+ * Keeps this page's spans for other tabs and later pages, and learns theirs. A page without storage has no other way to
+ * know an id that the app has given it, as in its URL.
  */
-export function shareSpansWithTab(): void {
+export function shareSpans(): void {
+  if (!("location" in globalThis)) return; // Node warns of each use
   try {
-    const earlier: Span[] = JSON.parse(sessionStorage.getItem(TAB_KEY) ?? "[]").filter((s?: Span) => s?.length === 2);
+    const earlier: Span[] = JSON.parse(localStorage.getItem(TAB_KEY) ?? "[]").filter((s?: Span) => s?.length === 2);
     const all = spans.reduce(withSpan, earlier);
     noteSpans(TAB_KEY, all);
-    if (all !== earlier) sessionStorage.setItem(TAB_KEY, JSON.stringify(all));
+    if (all !== earlier) localStorage.setItem(TAB_KEY, JSON.stringify(all));
   } catch {
     // It is missing, full or forbidden.
   }
