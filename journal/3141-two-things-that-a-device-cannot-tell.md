@@ -1,6 +1,6 @@
 # Two things that a device cannot tell yet
 
-Both are open, as DEV22 and DEV24 in [the known issues](../docs/known-issues.md). This records what was weighed. None of it was built.
+This records what was weighed for DEV22 and DEV24. The last option of each has since been built: see their files in `bugs`.
 
 ## Whether a number is another process's temporary id
 

@@ -6,8 +6,10 @@
 
 **Cause.** That release did not store which ids it had drawn.
 
-**Fix.** None: it is open. To take every 16-digit key of a stored guess for temporary would be a guess. If such a key were real, as a user's id can be, every later write that has it would be rejected.
+**Fix.** When the store is opened, the key of such a guess's insert counts as temporary if a backend cannot know it: it is in no argument, claim or synced row.
 
-**Tests.** `TestATemporaryIDInTheLastReleasesStoredGuessIsNeverSent`, which is expected to fail.
+**What failed.** To take every 16-digit key of a stored guess for temporary would be a guess. If such a key were real, as a user's id can be, every later write that has it would be rejected.
 
-**Cost.** None.
+**Tests.** `TestAnIDThatAnEarlierReleaseDrewForAGuessIsNeverSent`.
+
+**Cost.** One pass over the replica, at a start that finds such a key.

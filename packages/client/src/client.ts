@@ -17,7 +17,17 @@ import { hintsFor } from "./write/hints.ts";
 import { groups, joinGroup, type Group, type GroupConfig } from "./tabs/group.ts";
 import type { Op } from "./write/op.ts";
 import { conditionIn, conditionOps, type Condition } from "./write/conditions.ts";
-import { blockName, blockOf, idsIn, idsOf, newBlock, serialColumn, shareSpans, wasGiven, withRealIds } from "./write/ids.ts";
+import {
+  blockName,
+  blockOf,
+  idsIn,
+  idsOf,
+  newBlock,
+  serialColumn,
+  shareSpans,
+  wasGiven,
+  withRealIds,
+} from "./write/ids.ts";
 import { decodeArgs, encodeArgs, type WriteConditions, type Mutators } from "./write/mutators.ts";
 import { withSame } from "./write/same.ts";
 import { withoutRepeatedTypes } from "./write/types.ts";

@@ -47,7 +47,8 @@ export function newKeptWrites() {
 
     /** Takes the stored list, unless that is as before, and the stored state. */
     take(list: KeptList | undefined, state: GroupState, bodyOf: (kept: Kept) => WriteBody): void {
-      const isAsBefore = generationOf(state.line) === generation && JSON.stringify(state.tried) === JSON.stringify(tried);
+      const isAsBefore =
+        generationOf(state.line) === generation && JSON.stringify(state.tried) === JSON.stringify(tried);
       if (!list && isAsBefore) return;
       [generation, tried] = [generationOf(state.line), state.tried];
       const known = new Map(all.map((one) => [one.number, one]));
