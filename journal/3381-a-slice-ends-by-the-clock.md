@@ -7,7 +7,7 @@ Work is counted in prices, so that a simulation repeats and nobody pays for a pa
 
 ## The choice
 
-- **The clock ends a slice** at twice its length, which is a millisecond. A view looks at the clock after each 32 units of work, and at once after a row of over 16 KiB. Compiling and patches look whenever they report work.
+- **The clock ends a slice** at twice its length, which is a millisecond. A view looks at the clock after each 32 units of work, and at once after a row of over 16 KiB. Other tasks look after each 12 µs of their prices, so a small one never does.
 - **Time is charged** once two slices in a row have overrun: half of the shorter one's. One alone may have met a pause of the process.
 - **Sorts can pause.** Each comparison of rows, and each computed cell, goes through the meter that tests already had.
 

@@ -275,7 +275,7 @@ func (g *Group) StateChanged() {
 }
 
 func (g *Group) enqueue(class sched.Class) {
-	g.task.Last = g.patcher.timer.burst
+	g.task.Last = g.patcher.timer.burst && g.queries.count.compiling == 0
 	switch q := &g.hub.queue; {
 	case g.state == live && g.patcher.news.expired && !g.patcher.socket.Busy():
 		q.Add(&g.task, &g.user.dropping, sched.Upkeep, q.Now)
@@ -311,6 +311,7 @@ func (g *Group) Start() sched.Step {
 	if g.hub.Err() != nil {
 		return nil
 	}
+	forBurst := g.task.Last && g.task.Class() == sched.Bulk
 	if g.unreviewed {
 		g.review()
 	}
@@ -333,6 +334,8 @@ func (g *Group) Start() sched.Step {
 	switch {
 	case !g.mayCompile():
 		g.passedOver = 0
+	case step == nil && forBurst: // the patches behind this turn are not to wait for that work
+		g.enqueue(g.bindingClass())
 	case step == nil:
 		step, g.passedOver = g.startCompiling(), 0
 	default:

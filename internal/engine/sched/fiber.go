@@ -46,10 +46,12 @@ type Fiber struct {
 	rate   rate
 	priced time.Duration
 
-	// With a clock, each slice is timed.
+	// With a clock, a slice is timed: from its start if it has a meter, and otherwise from its first look at the clock.
 	clock      func() time.Duration
-	since      time.Duration // when the present slice got its core
-	took       time.Duration
+	timed      bool
+	since      time.Duration
+	took       time.Duration // as of the latest look
+	lookAt     time.Duration // the cost at which Spend looks again
 	overranFor time.Duration // how long the slice before took, if that was far more than it cost
 
 	memory       int     // as Task.SetMemory last gave it
@@ -88,17 +90,31 @@ func (f *Fiber) Slice() {
 }
 
 func (f *Fiber) goOn() {
-	if f.clock == nil {
-		f.next()
-		return
+	if f.timed, f.took, f.lookAt = false, 0, lookEvery; f.meter != nil {
+		f.Late()
 	}
-	f.since = f.clock()
-	f.next()
-	f.took = f.clock() - f.since
+	if f.next(); f.timed {
+		f.took = f.clock() - f.since
+	}
 }
 
+// lookEvery is the cost between two looks at the clock, which then take a few thousandths of the time.
+const lookEvery = 12 * time.Microsecond
+
 // Late reports whether the present slice is used up by the clock, whatever its work has cost. The next Spend then pauses.
-func (f *Fiber) Late() bool { return f.clock != nil && f.clock()-f.since >= tolerance*f.slice }
+func (f *Fiber) Late() bool {
+	if f.clock == nil {
+		return false
+	}
+	now := f.clock()
+	if !f.timed {
+		f.timed, f.since = true, now
+	}
+	f.took, f.lookAt = now-f.since, f.cost+lookEvery
+	return f.isOverrun()
+}
+
+func (f *Fiber) isOverrun() bool { return f.took >= tolerance*f.slice }
 
 // chargeOverrun has a step pay for its time if two slices in a row have taken far more than their price. One alone may have met a
 // pause of the process.
@@ -128,7 +144,7 @@ func (f *Fiber) StepAside() {
 // Spend counts work that the step has done, and pauses it if its slice is used up. If Spend returns false, the step must
 // return without delay.
 func (f *Fiber) Spend(cost time.Duration) bool {
-	if f.Spent(cost); (f.cost >= f.slice || f.Late()) && !f.abandoned {
+	if f.Spent(cost); (f.cost >= f.slice || f.isOverrun() || f.cost >= f.lookAt && f.Late()) && !f.abandoned {
 		f.expected = SliceTime
 		f.yield(struct{}{})
 	}

@@ -57,3 +57,41 @@ func TestAMeterCorrectsOnlyAPriceThatIsAlwaysFarTooLow(t *testing.T) {
 		}
 	}
 }
+
+// unpricedJob takes far longer than it reports.
+type unpricedJob struct {
+	job
+	clock *time.Duration
+	takes func(step int) time.Duration
+}
+
+func (j *unpricedJob) Start() Step { return j }
+
+func (j *unpricedJob) Run(f *Fiber) {
+	for step := 0; step < 100 && f.Spend(lookEvery); step++ {
+		*j.clock += j.takes(step)
+	}
+}
+
+func TestASliceEndsByTheClockAndOnlyRepeatedOverrunsAreCharged(t *testing.T) {
+	const price = 100 * lookEvery
+	for name, c := range map[string]struct {
+		takes       func(step int) time.Duration
+		slices      int
+		least, most time.Duration
+	}{
+		"always slow": {func(int) time.Duration { return 2 * time.Millisecond }, 50, 40 * time.Millisecond, 100 * time.Millisecond},
+		"one pause":   {func(step int) time.Duration { return time.Duration(max(1-step, 0)) * time.Minute }, 3, price, 2 * price},
+	} {
+		core, clock := newCore(t), new(time.Duration)
+		core.Clock = func() time.Duration { return *clock }
+		j, slices := &unpricedJob{job{core: core}, clock, c.takes}, 0
+		j.Job = j
+		for core.Add(&j.Task, newUser(), Upkeep, core.Now); core.step(); {
+			slices++
+		}
+		if charged := core.Done[Upkeep] + core.Done[Long]; slices < c.slices || charged < c.least || charged > c.most {
+			t.Errorf("%s: %d slices were charged %v", name, slices, charged)
+		}
+	}
+}
