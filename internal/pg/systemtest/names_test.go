@@ -12,6 +12,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/inspect"
 	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/pg/schema"
+	"github.com/levada-sync/levada/internal/pg/tail"
 	"github.com/levada-sync/levada/internal/query/permit"
 )
 
@@ -145,6 +146,19 @@ func TestATablesEarlierNamesGoWithTheOneThatPassesOn(t *testing.T) {
 		applyNames(f, harness.Tables("job", "retired"), "job")
 		if f.Verify(); f.Schema.PresentName("work") != "job" || f.Schema.Table("retired").Formerly != nil {
 			f.Errorf("after the answer the schema is %s", f.Schema.Text())
+		}
+	})
+}
+
+func TestANewEpochKeepsTheNamesOfATableThatIsNotListed(t *testing.T) {
+	const ddl = "create table job (id int primary key); create table other (id int primary key)"
+	harness.EachWayOfNoting(t, ddl, harness.Tables("job", "other"), func(f *harness.Fixture) {
+		applyNames(f, harness.Tables("other"))
+		f.Exec("alter table job rename to retired; create table job (id int primary key)",
+			"insert into levada.ended (reason) values ('a test')")
+		f.WantNewEpoch(tail.Options{})
+		if asked := applyNames(f, harness.Tables("job", "other")); fmt.Sprint(asked) != "[job]" {
+			f.Errorf("it asks about %v", asked)
 		}
 	})
 }

@@ -290,7 +290,8 @@ func (c *slotClaim) freshNotes(ctx context.Context) ([]schema.Note, error) {
 	_, err := c.conn.Exec(ctx, `delete from levada.revision; delete from levada.fill; delete from levada.missed;
 		delete from levada.late; delete from levada.mark; select levada.lock_vouched();
 		select setval('levada.vouched', (pg_current_wal_insert_lsn() - '0/0')::bigint);
-		delete from levada.synced where note->'wanted' = 'null';
+		with gone as (delete from levada.synced where note->'wanted' = 'null' returning name, note->'names' names)
+		update levada.shelved s set note = jsonb_set(note, '{names}', names) from gone where gone.name = s.name and names ? 'parts';
 		update levada.synced set note = note || jsonb_build_object('appliedAt', 1, 'appliedIn', levada.place())
 		where name = 'levada.ledger' and not note ? 'appliedAt'; -- an earlier release stored it
 		update levada.synced set note = note - 'filled' where note ? 'filled'; select levada.note()`)

@@ -101,7 +101,9 @@ begin
   if was->'wanted' = 'null' and last->'wanted' <> 'null' and last ? 'admitted' then
     insert into levada.shelved values (of_name, last) on conflict (name) do update set note = excluded.note;
   end if;
-  names := levada.next_names(last || jsonb_build_object('names', was->'names'), was->'wanted', shape, exact, changes->'answers');
+  names := coalesce(nullif(was->'names', 'null'), ( -- a new epoch clears away the notes of tables that have no configuration
+    select levada.committed_names(note) from levada.shelved where name = of_name and note->'names' <> 'null'));
+  names := levada.next_names(last || jsonb_build_object('names', names), was->'wanted', shape, exact, changes->'answers');
   admission := levada.admit(last, was->'wanted', shape, names);
   names := levada.with_admitted(names, admission->'admitted');
   if was ? 'kept' then
