@@ -35,13 +35,14 @@ var (
 	errLeft    = errors.New("the client has left this socket")
 )
 
-// socket is one connection to a node. The client's lock guards its queue.
+// socket is one connection to a node. The client's lock guards its uplink and its queue.
 type socket struct {
 	number uint64
 	addr   string
 	query  string // of its URL
 	cancel context.CancelCauseFunc
-	queue  [][]byte
+	uplink uplink
+	queue  []frame
 	wake   chan struct{}
 
 	conn      net.Conn     // below the WebSocket; set before the core hears that it has connected
@@ -106,19 +107,25 @@ func (c *Client) communicate(effects core.Effects) {
 		c.dial(&socket{number: effects.Spare, addr: effects.DialSpare, query: effects.SpareQuery})
 	}
 	c.present = cmp.Or(c.sockets[effects.Socket], c.present)
+	if s := c.sockets[effects.Socket]; s != nil {
+		if s.uplink.takesParts = effects.TakesParts; effects.GotParts > 0 {
+			s.uplink.got(time.Now(), effects.GotParts)
+			s.uplink.pump(time.Now(), s.enqueue)
+		}
+	}
 	for _, message := range effects.Send {
 		if _, hello := message.(*protocol.Hello); hello && observer.Hello != nil {
 			observer.Hello(c.present.addr)
 		}
-		frame, _ := protocol.Marshal(message) // the core has checked all raw JSON
+		text, _ := protocol.Marshal(message) // the core has checked all raw JSON
 		if observer.Sent != nil {
-			observer.Sent(frame)
+			observer.Sent(text)
 		}
-		c.present.enqueue(frame)
+		c.present.send(text, passes(message))
 	}
 	if effects.SendSpare != nil {
-		frame, _ := protocol.Marshal(effects.SendSpare)
-		c.sockets[effects.Spare].enqueue(frame)
+		text, _ := protocol.Marshal(effects.SendSpare)
+		c.sockets[effects.Spare].enqueue(frame{data: text})
 	}
 	if effects.NeedToken {
 		c.asking++
@@ -146,12 +153,23 @@ func (c *Client) dial(s *socket) {
 	})
 }
 
-func (s *socket) enqueue(frame []byte) {
+func (s *socket) send(text []byte, passes bool) {
+	if passes {
+		s.enqueue(frame{data: text})
+	} else if len(s.uplink.waiting) >= maxQueuedFrames {
+		s.cancel(errBacklog)
+	} else {
+		s.uplink.waiting = append(s.uplink.waiting, text)
+		s.uplink.pump(time.Now(), s.enqueue)
+	}
+}
+
+func (s *socket) enqueue(f frame) {
 	if len(s.queue) >= maxQueuedFrames {
 		s.cancel(errBacklog)
 		return
 	}
-	s.queue = append(s.queue, frame)
+	s.queue = append(s.queue, f)
 	signal(s.wake)
 }
 
@@ -166,7 +184,7 @@ func (c *Client) serve(ctx context.Context, s *socket) error {
 		return err
 	}
 	if len(queued) > 0 {
-		options.Subprotocols = protocol.OfferHello(queued[0])
+		options.Subprotocols = protocol.OfferHello(queued[0].data)
 	}
 	var under net.Conn
 	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { under = got.Conn }}
@@ -238,8 +256,12 @@ func (c *Client) write(ctx context.Context, s *socket, conn *websocket.Conn) {
 		if c.flush() != nil {
 			return
 		}
-		for _, frame := range frames {
-			if conn.Write(ctx, websocket.MessageText, frame) != nil {
+		for _, f := range frames {
+			kind := websocket.MessageText
+			if f.binary {
+				kind = websocket.MessageBinary
+			}
+			if conn.Write(ctx, kind, f.data) != nil {
 				return
 			}
 		}

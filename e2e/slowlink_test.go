@@ -2,9 +2,11 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,6 +22,7 @@ type slowLink struct {
 	life           atomic.Int64 // the bytes that a socket brings before it is cut, or 0
 	sockets, bytes atomic.Int64
 	bytesUp        atomic.Int64
+	upPerSecond    atomic.Int64 // as bytesPerSecond, towards the node
 }
 
 func (w *world) startSlowLink() *slowLink {
@@ -43,6 +46,9 @@ func (l *slowLink) Write(sent []byte) (int, error) {
 		l.sockets.Add(1)
 	}
 	l.bytesUp.Add(int64(len(sent)))
+	if rate := l.upPerSecond.Load(); rate > 0 {
+		time.Sleep(time.Duration(len(sent)) * time.Second / time.Duration(rate))
+	}
 	return len(sent), nil
 }
 
@@ -89,6 +95,14 @@ func startWithDocs(t *testing.T) (*world, *slowLink) {
 	w := start(t, openTables(`CREATE TABLE doc (id int PRIMARY KEY, body text); CREATE TABLE todo (id int PRIMARY KEY);
 		INSERT INTO doc SELECT id, `+noise+` FROM generate_series(1, 6000) id`, "doc", "todo"), devcluster.Options{Nodes: 2, LogServers: 1})
 	return w, w.startSlowLink()
+}
+
+func TestAWriteIsSavedThoughItTakesLongerToSendThanATokenLasts(t *testing.T) {
+	w, link := startWithDocs(t)
+	link.upPerSecond.Store(32_000)
+	token := func(context.Context) (string, error) { return sign(1, 10*time.Second, nil), nil }
+	u := w.connect(1, client.Options{Addrs: []string{link.addr}, Token: token})
+	u.save(client.Insert("doc", client.Values{"id": 0, "body": strings.Repeat("x", 400_000)}))
 }
 
 func TestALongFirstLoadComesOverOneSocket(t *testing.T) {

@@ -1025,3 +1025,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3141](3141-two-things-that-a-device-cannot-tell.md) Two things that a device cannot tell yet
 - [3380](3380-one-index-for-all-time-zones.md) One index for all time zones
 - [3381](3381-a-slice-ends-by-the-clock.md) A slice ends by the clock
+- [3400](3400-a-transport-is-judged-by-its-messages.md) A transport is judged by its messages

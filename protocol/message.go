@@ -32,7 +32,7 @@ const (
 	MaxFormer = 16
 )
 
-// TrialQuery is the one with which a client finds out whether its network passes WebSockets. The node sends a frame, and closes.
+// TrialQuery is the one with which a client finds out whether its network passes WebSockets. The node sends one frame.
 const TrialQuery = "trial"
 
 // DialTime is how long a client waits for the answer to a dial, which may have to wait its turn in a crowd.
@@ -226,6 +226,8 @@ type Welcome struct {
 	Tried Tried `json:"tried,omitempty"`
 	// Presence says that the node takes Enter, Here and Leave.
 	Presence bool `json:"presence,omitempty"`
+	// Parts says that the node takes a message in parts, and answers each with Got.
+	Parts bool `json:"parts,omitempty"`
 }
 
 // Allows reports whether the socket's next patch may take a replica from a position to that patch's version, and keep
@@ -285,7 +287,7 @@ type Beat struct {
 	RestMS int64 `json:"rest_ms,omitempty"`
 }
 
-// Got tells a node that its frames are arriving, however slowly.
+// Got tells the other side that its frames are arriving, however slowly.
 type Got struct {
 	Parts uint64 `json:"parts,omitempty"` // that this socket has brought
 	Rows  uint64 `json:"rows,omitempty"`  // likewise, its frames of rows

@@ -25,12 +25,25 @@ func Parts(frame []byte, text bool) iter.Seq[[]byte] {
 		part := make([]byte, 0, 2+PartBytes)
 		for rest := frame; len(rest) > 0; {
 			n := min(len(rest), PartBytes)
-			part = append(append(part[:0], partFrame, flag(n == len(rest), partIsLast)|flag(text, partOfText)), rest[:n]...)
+			part = AppendPart(part[:0], rest[:n], n == len(rest), text)
 			if rest = rest[n:]; !yield(part) {
 				return
 			}
 		}
 	}
+}
+
+// AppendPart appends the binary frame that carries some bytes of a longer one.
+func AppendPart(to, bytes []byte, last, text bool) []byte {
+	return append(append(to, partFrame, flag(last, partIsLast)|flag(text, partOfText)), bytes...)
+}
+
+// ReadPart returns the bytes of a binary frame, if that is a part.
+func ReadPart(frame []byte) (bytes []byte, last, isPart bool) {
+	if len(frame) < 2 || frame[0] != partFrame {
+		return nil, false, false
+	}
+	return frame[2:], frame[1]&partIsLast != 0, true
 }
 
 // Joiner puts one socket's parts together again. The zero Joiner is ready for use.

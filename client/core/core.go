@@ -56,6 +56,9 @@ type Effects struct {
 	Dial   string             // if set, open Socket to this address
 	Query  string             // and give its URL this query
 	Send   []protocol.Message // on Socket
+	// TakesParts says that Socket's node takes a message in parts. GotParts, unless it is 0, is how many it has read.
+	TakesParts bool
+	GotParts   uint64
 
 	Spare      uint64           // a second socket that may take the place of the present one, or 0
 	DialSpare  string           // if set, open Spare to this address
@@ -162,6 +165,7 @@ func (c *Core) Take() Effects {
 		c.gathering.shown, out.Save = c.Status(), out.Save || len(out.Applied) > 0
 	}
 	out := c.driver.out
+	out.TakesParts = c.welcome != nil && c.welcome.Parts
 	out.Socket, out.Spare, c.driver.out = c.socket, c.spare, gathered
 	return out
 }

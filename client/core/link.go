@@ -26,7 +26,7 @@ func (c *Core) Disconnected(now time.Time, socket uint64, reason error) {
 func (c *Core) followLink() {
 	e, out := c.driver.link.Take(), &c.driver.out
 	if e.Socket != c.socket { // what was meant for the former socket goes with it
-		c.socket, c.welcome, out.Dial, out.Send = e.Socket, nil, "", nil
+		c.socket, c.welcome, out.Dial, out.Send, out.GotParts = e.Socket, nil, "", nil, 0
 		if e.Socket == c.spare {
 			out.Dial, out.Query = out.DialSpare, out.SpareQuery
 		}

@@ -68,6 +68,8 @@ func (c *Core) receiveMessage(frame []byte) error {
 		if c.welcome != nil {
 			c.welcome.Line = m.Line
 		}
+	case *protocol.Got:
+		c.driver.out.GotParts = m.Parts
 	case *protocol.NeedContent:
 		c.driver.send(&protocol.Have{Content: c.synced.content(c.driver.link.Brief(true))})
 	case *protocol.Verify:

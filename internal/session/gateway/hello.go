@@ -271,6 +271,7 @@ func (c *arrival) welcome(hello *protocol.Hello) (*standing, error) {
 		BeatMS: cfg.Beat.Milliseconds(), GraceMS: cfg.Grace.Milliseconds(),
 		QuickBeatMS: plan.quickMS(), TimeMS: time.Now().UnixMilli(), Former: former, Presence: cfg.Rooms != nil,
 	}
+	w.Parts, c.reader.upload.allowed = hello.Parts, hello.Parts
 	if w.Schema, w.SchemaID = state.schemaFor(hello); hello.Schema == w.SchemaID {
 		w.Schema = nil
 	}

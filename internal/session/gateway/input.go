@@ -31,6 +31,7 @@ type input struct {
 	peeked   int           // bytes so far, taken or not, that peekLast has seen
 	heard    []arrivalMark // from reading ahead, oldest first
 	doing    atomic.Int32
+	moved    atomic.Bool // bytes have been taken since this was last cleared
 }
 
 func (in *input) Read(p []byte) (int, error) {
@@ -39,6 +40,7 @@ func (in *input) Read(p []byte) (int, error) {
 	}
 	n := copy(p, in.unread)
 	in.unread, in.taken = in.unread[n:], in.taken+n
+	in.moved.Store(true)
 	return n, nil
 }
 

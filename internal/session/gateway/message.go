@@ -28,6 +28,12 @@ const steadyBytes = messageUnit
 // errGone ends a session whose client needs no reason, or cannot be given one.
 var errGone = errors.New("the socket has closed")
 
+var errBinary = protocol.Errorf(protocol.BadMessage, "a client's messages are text frames, or after the welcome their parts")
+
+func errTooLong(limit int) error {
+	return protocol.Errorf(protocol.TooLarge, "this message may be %d bytes long", limit)
+}
+
 // reader makes messages of a socket's frames, answers its pings, and charges for the time and the memory that they take.
 // It belongs to the session's goroutine.
 type reader struct {
@@ -35,6 +41,7 @@ type reader struct {
 	meter    meter
 	share    share
 	counters *counters
+	upload   upload
 	// handshake sees each frame, and the start of the hello, for as long as the socket has shown no token.
 	handshake *handshake
 	// renewal is the time that each steadyBytes earn, and renewedAt is input.taken when they last did.
@@ -48,9 +55,9 @@ func (r *reader) init(s *Server, socket *socket) {
 }
 
 // readText returns the next message, which counts against the reader's share until that is released. It returns nil
-// after a control frame that stood alone.
+// after a control frame that stood alone, or a part that is not the last.
 func (r *reader) readText(limit int) ([]byte, error) {
-	text := []byte{}
+	text, isPart := []byte{}, false
 	for state := ws.StateServerSide; ; {
 		header, err := ws.ReadHeader(&r.input)
 		if err == nil {
@@ -59,10 +66,10 @@ func (r *reader) readText(limit int) ([]byte, error) {
 		switch {
 		case err != nil:
 			return nil, r.explain(err)
-		case header.OpCode == ws.OpBinary:
-			return nil, protocol.Errorf(protocol.BadMessage, "a client's messages are text frames")
+		case header.OpCode == ws.OpBinary && !r.upload.allowed:
+			return nil, errBinary
 		case header.OpCode.IsData() && header.Length > int64(limit-len(text)):
-			return nil, protocol.Errorf(protocol.TooLarge, "this message may be %d bytes long", limit)
+			return nil, errTooLong(limit)
 		case r.handshake != nil && !r.handshake.allows(header):
 			return nil, protocol.Errorf(protocol.BadMessage, "too many short frames came before the token")
 		case !r.meter.payToRead(sched.ReceivePrice):
@@ -78,7 +85,9 @@ func (r *reader) readText(limit int) ([]byte, error) {
 		if text, err = r.readPayload(text, header); err != nil {
 			return nil, err
 		}
-		if header.Fin {
+		if isPart = isPart || header.OpCode == ws.OpBinary; header.Fin && isPart {
+			return r.takePart(text, limit)
+		} else if header.Fin {
 			return text, r.countText(text)
 		}
 		state = state.Set(ws.StateFragmented)

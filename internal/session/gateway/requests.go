@@ -80,6 +80,7 @@ func (s *Server) SocketsPerUser() int { return s.cfg.Limits.SocketsPerUser }
 func (s *Server) Calm() bool { return s.replaces(nil) && !s.HasCrowd() }
 
 // answerTrial shows a client that a socket can reach it. That needs a frame, since some proxies pass only the upgrade.
+// The client is the one to close, since others hold that frame back until the node does.
 func (s *Server) answerTrial(w http.ResponseWriter, r *http.Request) {
 	conn, _, _, err := ws.HTTPUpgrader{Timeout: s.cfg.patience.hello}.Upgrade(r, w)
 	if conn == nil {
@@ -87,6 +88,8 @@ func (s *Server) answerTrial(w http.ResponseWriter, r *http.Request) {
 	}
 	defer tcpOf(conn).Close()
 	if err == nil && ws.WriteFrame(conn, ws.NewTextFrame([]byte(`{"type":"beat"}`))) == nil {
+		_ = conn.SetDeadline(time.Now().Add(s.cfg.patience.hello))
+		_, _ = ws.ReadHeader(conn)
 		_ = ws.WriteFrame(conn, ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusNormalClosure, "")))
 	}
 }

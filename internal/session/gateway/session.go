@@ -134,19 +134,27 @@ func (c *session) serve() error {
 	return nil
 }
 
-// receive handles the message or control frame whose first byte has come.
+// receive handles the message or control frame whose first byte has come, and any that pass between its parts.
 func (c *session) receive() error {
 	if c.kept != nil {
 		return c.receiveOnSpare()
 	}
 	c.reader.input.deadline = time.Now().Add(c.server.cfg.patience.message)
-	text, err := c.reader.readText(protocol.MaxWriteBytes)
-	if err != nil || text == nil {
-		return err
-	}
-	c.socket.Heard()
+	c.reader.beginInput()
 	defer c.reader.share.release()
-	return c.handle(text, c.reader.input.heardAt())
+	for {
+		text, err := c.reader.readText(protocol.MaxWriteBytes)
+		if err == nil && text != nil {
+			c.socket.Heard()
+			err = c.handle(text, c.reader.input.heardAt())
+		}
+		if err != nil || len(c.reader.upload.partial) == 0 {
+			if !c.reader.input.buffered() {
+				c.reader.endInput()
+			}
+			return err
+		}
+	}
 }
 
 var errTooManyOps = protocol.Errorf(protocol.TooLarge, "a write may have %d operations", maxOps)
@@ -180,7 +188,7 @@ func checkLength(kind string, text []byte) error {
 		limit = protocol.MaxWriteBytes
 	}
 	if len(text) > limit {
-		return protocol.Errorf(protocol.TooLarge, "this message may be %d bytes long", limit)
+		return errTooLong(limit)
 	}
 	return nil
 }

@@ -33,7 +33,7 @@ func newPeerTransport(secure *tls.Config) *http.Transport {
 // passOn has the node that owns a tunnel answer. The client names that node, but its address comes from its own reports.
 func (s *Server) passOn(w http.ResponseWriter, r *http.Request, q request, owner string) {
 	url, credential := s.cfg.PeerURL(owner), s.cfg.Credential(owner)
-	onward, err := http.NewRequestWithContext(r.Context(), http.MethodPost, url+PeerPath, io.MultiReader(strings.NewReader(q.line), q.rest))
+	onward, err := http.NewRequestWithContext(r.Context(), http.MethodPost, url+PeerPath+"?"+r.URL.RawQuery, io.MultiReader(strings.NewReader(q.line), q.rest))
 	if url == "" || credential == "" || err != nil {
 		http.Error(w, "this node knows of no node with that connection", http.StatusServiceUnavailable)
 		return

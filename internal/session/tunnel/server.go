@@ -240,7 +240,7 @@ func (s *Server) answer(w http.ResponseWriter, r *http.Request, q request) {
 		}
 	default:
 		out := &httpResponse{w: w, control: control}
-		if err = t.receive(r.Context(), q.offset, q.verb == "stream", deadline, out); out.begun {
+		if err = t.receive(r.Context(), q.offset, askedFor(r, q), out); out.begun {
 			return
 		}
 	}
@@ -248,6 +248,21 @@ func (s *Server) answer(w http.ResponseWriter, r *http.Request, q request) {
 		http.Error(w, errGone.Error(), http.StatusGone)
 	} else if err != nil {
 		http.Error(w, errReplaced.Error(), http.StatusConflict)
+	}
+}
+
+// askedFor reads how a client wants its response. Its path may pass only short ones, or have few connections.
+func askedFor(r *http.Request, q request) asked {
+	query := r.URL.Query()
+	bound := func(name string, least, most int64) int64 {
+		if n, err := strconv.ParseInt(query.Get(name), 10, 64); err == nil {
+			return min(max(n, least), most)
+		}
+		return most
+	}
+	wait := time.Duration(bound("wait", 0, longestRequest.Milliseconds())) * time.Millisecond
+	return asked{
+		streaming: q.verb == "stream", deadline: time.Now().Add(wait), most: int(bound("most", leastRoom, mostUnconfirmed)),
 	}
 }
 

@@ -64,8 +64,15 @@ type response interface {
 	interrupt()
 }
 
-// receive writes the bytes from an offset on, until the deadline. Unless it is streaming, it ends once it has written any.
-func (t *tunnel) receive(ctx context.Context, from uint64, streaming bool, deadline time.Time, w response) error {
+// asked is when a response is to end.
+type asked struct {
+	streaming bool // otherwise it ends once it has any bytes
+	deadline  time.Time
+	most      int // bytes
+}
+
+// receive writes the bytes from an offset on.
+func (t *tunnel) receive(ctx context.Context, from uint64, a asked, w response) error {
 	if from < t.confirmed.Load() { // a late copy of an earlier request must not take the turn
 		return errOutOfStep
 	}
@@ -81,16 +88,17 @@ func (t *tunnel) receive(ctx context.Context, from uint64, streaming bool, deadl
 		t.confirmed.Store(from)
 		t.unconfirmed = append([]byte(nil), t.unconfirmed[had:]...)
 		for written, err := 0, t.gather(ctx); ; {
-			n := len(t.unconfirmed)
+			n := min(len(t.unconfirmed), a.most)
 			if n == 0 && err != nil {
 				return err
 			}
-			last := err != nil || n >= enoughForResponse || n > 0 && !streaming || ctx.Err() != nil || !time.Now().Before(deadline)
-			if w.write(t.unconfirmed[written:], last) != nil || last {
+			enough := n >= min(enoughForResponse, a.most) || n > 0 && !a.streaming
+			last := err != nil || enough || ctx.Err() != nil || !time.Now().Before(a.deadline)
+			if w.write(t.unconfirmed[written:n], last) != nil || last {
 				return nil
 			}
 			written = n
-			if err = t.read(ctx, deadline); err == nil && (!streaming || len(t.unconfirmed) == cap(t.unconfirmed)) {
+			if err = t.read(ctx, a.deadline); err == nil && (!a.streaming || len(t.unconfirmed) == cap(t.unconfirmed)) {
 				err = t.gather(ctx)
 			}
 		}

@@ -49,13 +49,13 @@ function start(network: { dial: (url: string) => Dial; answer: () => Answer }) {
 }
 
 test.each([
-  ["refused", 500],
-  ["hangs", 7500],
-  ["mute", 7500],
-] as const)("a first visit whose socket is %s has a tunnel within %d ms", async (fate, ms) => {
+  ["refused", 500, 3],
+  ["hangs", 7500, 3],
+  ["mute", 7500, 4],
+] as const)("a first visit whose socket is %s has a tunnel within %d ms", async (fate, ms, probes) => {
   const { requests } = start({ dial: () => fate, answer: () => "calm" });
   await vi.advanceTimersByTimeAsync(ms);
-  expect(requests.slice(0, 4)).toEqual(["probe", "probe", "probe", "open"]);
+  expect(requests.slice(0, probes + 1)).toEqual([...Array(probes).fill("probe"), "open"]);
 });
 
 test.each(["down", "crowded", "portal"] as const)("a client stays on sockets if requests find %s", async (answer) => {

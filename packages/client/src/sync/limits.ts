@@ -33,7 +33,18 @@ export const MAX_EARLY_HELLO_BYTES = 32_768;
 // Proxies commonly refuse a header of 8 KB.
 export const MAX_OFFER_LENGTH = 7500;
 
-// Falling back to HTTP (fallback.ts, tunnel.ts)
+// Messages in parts (uplink.ts)
+
+// A message of over so many characters goes in parts of so many bytes.
+export const WHOLE_LENGTH = 16_384;
+export const PART_BYTES = 8192;
+// So many parts may always be unanswered, and more while they wait in the link for less than QUEUED_MS.
+export const LEAST_WINDOW = 2;
+export const QUEUED_MS = 250;
+// A part may be unanswered for so many times as long as a node may be silent.
+export const DEAF_PATIENCES = 2;
+
+// Falling back to HTTP (fallback.ts, tunnel.ts, path.ts, neighbours.ts)
 
 // A client that has had a socket suspects its network only after so long without one. That is longer than a crowd lasts.
 export const SOCKETLESS_MS = 15_000;
@@ -44,6 +55,10 @@ export const TRIAL_MS = 2000;
 export const FIRST_TRIAL_GAP_MS = 4000;
 export const LONGEST_PROBE_GAP_MS = 16_000;
 export const LONGEST_TRIAL_GAP_MS = 300_000;
+// If sockets opened and then failed, a return to one may cost a gap, so the first waits this long.
+export const DISTRUST_MS = 60_000;
+// One look at the network asks so many addresses at most, or a crowd would be asked by each client at each of its nodes.
+export const PROBED_ADDRESSES = 3;
 // A node answers each request within 20 s.
 export const REQUEST_MS = 30_000;
 // A tunnel is given up after so many requests in a row have failed.
@@ -53,9 +68,18 @@ export const STREAMING_GAP_MS = 200;
 // A request that is to stream is given up if its first byte takes this much longer than the tunnel took to open.
 export const BUFFERED_MS = 700;
 // A proxy shows the node nothing of a request until it has all of it. So each is sized to take about SEND_MS.
-export const LEAST_SENT_BYTES = 4096;
+export const FIRST_SENT_BYTES = 4096;
 export const MOST_SENT_BYTES = 131_072;
 export const SEND_MS = 1000;
+export const MOST_RECEIVED_BYTES = 262_144;
+// Bodies that keep failing are halved, down to this. They grow again after so many times as long as a failure took.
+export const LEAST_BODY_BYTES = 512;
+export const RETRY_COST = 50;
+// A body that is longer than any before gets so many times SEND_MS, since a firewall may just hold it.
+export const UNTRIED_SENDS = 3;
+// So many of a browser's tunnels may each keep a connection. More take turns, and wait for SHARED_WAIT_MS in all.
+export const MOST_WAITING_TUNNELS = 4;
+export const SHARED_WAIT_MS = 1500;
 
 // Tokens (token.ts)
 

@@ -10,6 +10,7 @@ import type { Welcome } from "./messages.ts";
 import { between, clamp, newNodes } from "./nodes.ts";
 import type { Place } from "./place.ts";
 import { PING, keepTurn, newSpare, type Connection } from "./spare.ts";
+import { newUplink, type Uplink } from "./uplink.ts";
 import {
   DEFAULT_BEAT_MS,
   FIRST_BACKOFF_MS,
@@ -29,6 +30,15 @@ const SUSPECT_BEATS = 2 / 3;
 
 const silent: Problem = { code: "unavailable", message: "the node did not answer in time" };
 const broken: Problem = { code: "unavailable", message: "the connection broke" };
+const unheard: Problem = { code: "unavailable", message: "the node does not get the client's messages" };
+const noSockets: Problem = { code: "unavailable", message: "WebSockets do not work on this network" };
+
+/** Whether a proxy that holds, cuts or garbles frames could be the cause. */
+const mayBePath = (reason: Problem | undefined) =>
+  reason === silent ||
+  reason === broken ||
+  reason === unheard ||
+  /^(bad_patch|bad_message|slow)$/.test(`${reason?.code}`);
 
 export interface LinkListener {
   /** False while there is no point in dialing; `dial` must be called when that ends. */
@@ -41,6 +51,8 @@ export interface LinkListener {
   prepare(): string;
   /** The token, for a spare that watches. */
   token(): string | undefined;
+  /** The client still waits for what one of its messages should bring. */
+  awaits?(): boolean;
   received(frame: string | ArrayBuffer): void;
   ended(reason: Problem | undefined): void;
 }
@@ -50,8 +62,17 @@ export type Link = ReturnType<typeof newLink>;
 export function newLink(addresses: readonly string[], means: Means, listener: LinkListener) {
   const nodes = newNodes(addresses);
   const { urls, place } = nodes;
-  const transport = newTransport(means, () => link.move(undefined));
+  const transport = newTransport(means, nodes, {
+    fellBack(at) {
+      failures = 0;
+      if (present) link.hangUp(noSockets);
+      if (!present) nodes.at = at;
+    },
+    moveBack: () => uplink?.midway || link.move(undefined),
+  });
   let present: Connection | undefined;
+  /** That of the present socket, from its welcome on. */
+  let uplink: Uplink | undefined;
   const spare = newSpare(nodes, () => link, {
     connect,
     opening: (watches) => (watches ? JSON.stringify({ type: "token", token: listener.token() }) : listener.prepare()),
@@ -75,6 +96,8 @@ export function newLink(addresses: readonly string[], means: Means, listener: Li
   let timer: { id: ReturnType<typeof setTimeout>; due: number; lastCall: boolean } | undefined;
 
   let live = false;
+  /** From then on, a frame shows that the present socket works, if the node has had the client's. Unset once it has. */
+  let provesAt: number | undefined = Infinity;
   /** When the present socket became live, or was first amid something long. */
   let worksSince: number | undefined;
   /** The present socket took over from a live one, and has yet to have its first patch. */
@@ -98,7 +121,7 @@ export function newLink(addresses: readonly string[], means: Means, listener: Li
   let replacedAt = -Infinity;
 
   function connect(at: number, query: string, hello?: string): Connection {
-    const wire = transport.wire(nodes.dial(at, query), hello, {
+    const wire = transport.wire(at, nodes.dial(at, query), hello, {
       opened() {
         connection.open = true;
         if (connection !== present) return (spare.opened(), setTimer());
@@ -113,7 +136,8 @@ export function newLink(addresses: readonly string[], means: Means, listener: Li
     });
     const dialedAt = performance.now();
     const deadline = dialedAt + SLOW_DIAL_MS * stretch;
-    const connection: Connection = { wire, helloInDial: hello !== undefined, at, open: false, dialedAt, deadline };
+    const [helloInDial, overHttp] = [hello !== undefined, transport.overHttp];
+    const connection: Connection = { wire, helloInDial, at, overHttp, open: false, dialedAt, deadline };
     return connection;
   }
 
@@ -142,6 +166,8 @@ export function newLink(addresses: readonly string[], means: Means, listener: Li
     const start = performance.now();
     answered = true;
     if (next.midway) worksSince ??= start;
+    if (next.midway) uplink?.excuse();
+    if (start >= provesAt! && uplink?.clear !== false) provesAt = void transport.proven(connection);
     if (link.live) nodes.trust();
     connection.deadline = start + Math.max(link.patienceMs, 1.6 * restMs);
     suspectAt = Infinity;
@@ -166,7 +192,7 @@ export function newLink(addresses: readonly string[], means: Means, listener: Li
   }
 
   function promote(successor: Connection): void {
-    present = successor;
+    transport.took((present = successor));
     nodes.at = successor.at;
     backoffEnds = Infinity;
     if (successor.keptMs) {
@@ -271,10 +297,16 @@ export function newLink(addresses: readonly string[], means: Means, listener: Li
       awaitDial(failures === 0 && urls.length > 1 ? SLOW_FIRST_DIAL_MS : SLOW_DIAL_MS);
     },
 
-    welcomed({ beat_ms, quick_beat_ms = 0, node }: Welcome): void {
+    welcomed({ beat_ms, quick_beat_ms = 0, node, parts }: Welcome): Uplink {
       if (beat_ms) link.beatMs = clamp(beat_ms, 10, LONGEST_BEAT_MS);
       link.quickBeatMs = clamp(quick_beat_ms, 0, link.beatMs);
       link.node = node;
+      const connection = present!;
+      const still = () => connection === present && uplink!.overdue;
+      return (uplink = newUplink(!!parts, link, {
+        awaits: () => !!listener.awaits?.(),
+        unheard: async () => (await transport.deaf(connection, still)) && link.hangUp(unheard, true),
+      }));
     },
 
     /** The socket has been replaced. Unless that has just happened before, and not by its own hello, it dials again. */
@@ -299,7 +331,7 @@ export function newLink(addresses: readonly string[], means: Means, listener: Li
     },
 
     /** The node then owes the client a frame soon, even if it was idle. */
-    send(frame: string): void {
+    send(frame: string | Uint8Array<ArrayBuffer>): void {
       present?.wire.send(frame);
       if (restMs) present!.deadline = Math.min(present!.deadline, performance.now() + link.patienceMs);
       restMs = 0;
@@ -315,6 +347,8 @@ export function newLink(addresses: readonly string[], means: Means, listener: Li
     /** The frame that is being handled is the socket's first patch. */
     markLive(): void {
       live = true;
+      provesAt &&= Math.min(provesAt, performance.now() + PROVEN_MS);
+      if (present) transport.took(present);
       worksSince ??= performance.now();
       stretch = 1;
       slowDials = 0;
@@ -359,6 +393,8 @@ export function newLink(addresses: readonly string[], means: Means, listener: Li
         dialFailed = true;
         if (performance.now() - present.dialedAt >= SLOW_DIAL_MS) slowDials++;
       }
+      if (present?.open && reason === silent) transport.silent(present, link.patienceMs);
+      if (present && provesAt && mayBePath(reason)) void transport.failed(present, present.open);
       if ((present && !link.live) || reason?.code === "new_epoch") outage = true;
       const backoff = Math.min(FIRST_BACKOFF_MS * 2 ** failures, MAX_BACKOFF_MS);
       failures += reason === broken && !present?.open ? REFUSED_DIAL : 1;
@@ -383,8 +419,9 @@ export function newLink(addresses: readonly string[], means: Means, listener: Li
       present?.wire.close();
       spare.stop();
       clearTimeout(timer?.id);
-      present = link.node = worksSince = timer = undefined;
-      suspectAt = backoffEnds = Infinity;
+      uplink?.stop();
+      present = uplink = link.node = worksSince = timer = undefined;
+      suspectAt = backoffEnds = provesAt = Infinity;
       live = handedOver = false;
       restMs = 0;
     },

@@ -15,6 +15,7 @@ export interface Welcome {
   readonly quick_beat_ms?: number;
   readonly node?: string;
   readonly presence?: boolean;
+  readonly parts?: boolean;
   readonly former?: Readonly<Record<string, number>>;
 }
 
@@ -46,6 +47,7 @@ export type NodeMessage =
   | { type: "verify"; kept: string; sum?: string; digest?: number }
   | { type: "stored"; step: number }
   | { type: "beat"; behind_ms: number; idle?: boolean; rest_ms?: number }
+  | { type: "got"; parts?: number }
   | { type: "invite" }
   | ({ type: "place" } & Place)
   | { type: "move"; try?: string; spare?: boolean }

@@ -50,10 +50,12 @@ export function newNodes(addresses: readonly string[]) {
     /** A node has named another since the client was last live. */
     directed: false,
 
+    url: (at: number) => `${urls[at]!.replace(/^http/, "ws")}/sync`,
+
     /** Counts a dial, and returns its URL. */
     dial(at: number, query: string): string {
       if (shunned?.dials) shunned.dials--;
-      return `${urls[at]!.replace(/^http/, "ws")}/sync${query}`;
+      return nodes.url(at) + query;
     },
 
     /** A host that a node suggests, but only if it is another of the app's own addresses. */

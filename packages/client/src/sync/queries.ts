@@ -140,13 +140,17 @@ export function newSyncedQueries(stored: readonly string[], retrying: () => void
       return `[${first().map((opening) => toJson(opening))}]`;
     },
 
+    get awaited(): boolean {
+      return [...open.values()].some(isUnanswered);
+    },
+
     /** The messages that bring the node up to date. Queries that share one arrive in one patch. */
     flush(): string[] {
       const messages = closing.length > 0 ? [`{"type":"close","ids":[${closing.splice(0)}]}`] : [];
       const batches: string[][] = [];
       let room = 0;
       const all = [...open.values()];
-      let unanswered = all.filter((opening) => opening.sent && opening.verdict !== true && isAlive(opening)).length;
+      let unanswered = all.filter(isUnanswered).length;
       for (const opening of all) {
         if (opening.sent || unanswered++ >= MAX_UNANSWERED) continue;
         const json = offer(opening);
@@ -206,6 +210,7 @@ export const isOverloaded = (verdict: Verdict | undefined) =>
 
 /** Whether the node keeps the query, or is about to be sent it. It forgets one that it refuses, unless as `migrating`. */
 const isAlive = ({ retry }: Opening) => retry === undefined;
+const isUnanswered = (opening: Opening) => opening.sent && opening.verdict !== true && isAlive(opening);
 
 const toJson = ({ id, body, priority }: Opening, mayLoad?: boolean) =>
   `{"id":${id},${body}${priority ? `,"priority":${priority}` : ""}${mayLoad ? ',"may_load":true' : ""}}`;

@@ -2,57 +2,28 @@
  * The group's conversation with a node, led by the leading tab. It checks what the node sends and turns it into commits
  * for storage. It shows nothing itself: every tab, this one too, shows only what has been stored.
  */
-import type { Problem, Status } from "../api.ts";
+import type { Problem } from "../api.ts";
 import { fromArray, type Bytes } from "../replica/bytes.ts";
 import { guessLayout, type Change } from "../replica/layout.ts";
 import type { Replica } from "../replica/replica.ts";
-import type { Schema } from "../query/schema.ts";
 import type { Commit, GroupState } from "../storage/storage.ts";
 import { inSlices } from "../slices.ts";
 import { Ahead } from "./ahead.ts";
 import { applyRows } from "./apply.ts";
 import { comparisonOf, digestsOf, isOf } from "./compare.ts";
-import type { Means } from "./fallback.ts";
 import { newLink } from "./link.ts";
 import type { NodeError, NodeMessage, Welcome } from "./messages.ts";
-import { newOutbox, type StoredWrites } from "./outbox.ts";
+import { newOutbox } from "./outbox.ts";
 import { decodePatch, ledgerAhead, type Patch } from "./patch.ts";
 import { newSyncedQueries, type Interest } from "./queries.ts";
 import { formerClients, hearOfFormer, hearOfLoss } from "./realids.ts";
 import { SyncedRows } from "./rows.ts";
-import { newCompaction, type ShownRows } from "./compaction.ts";
-import { claimsOf, claimsText, newTokens, type TokenSource } from "./token.ts";
+import { newCompaction } from "./compaction.ts";
+import { claimsOf, claimsText, newTokens } from "./token.ts";
+import type { SessionConfig, SessionStart } from "./start.ts";
+import type { Uplink } from "./uplink.ts";
 import { canDeflate } from "./wire.ts";
 import { LONGEST_GATHER_MS, LONG_QUEUE, MAX_UNSTORED_BYTES, REFUSALS_PER_TOKEN } from "./limits.ts";
-
-export type Connection = Pick<Status, "connection" | "error" | "behindMs" | "progress">;
-
-export interface SessionConfig extends Means {
-  readonly urls: readonly string[];
-  readonly user: string;
-  readonly token: TokenSource;
-  readonly schema: Schema;
-  /** Set by `prefetch`, whose client reads its answers and ends. */
-  readonly once?: boolean | undefined;
-}
-
-export interface SessionStart {
-  readonly state: GroupState;
-  /** Unset if there are no rows to trust. */
-  readonly replica: Replica | undefined;
-  readonly queries: readonly string[];
-  readonly writes: StoredWrites;
-  readonly offline: boolean;
-  /** The first few lists that the tab shows, unless those are not just stored rows. */
-  shown(): ShownRows | undefined;
-  /** The storage is a browser's, which may delete it once the disk is full. */
-  readonly evictable: boolean;
-  /** There is something for `take`. */
-  wake(): void;
-  report(connection: Connection): void;
-  /** Takes what the session does not read itself, which is presence. */
-  toSeats(message: object): void;
-}
 
 export type Session = ReturnType<typeof newSession>;
 
@@ -68,6 +39,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     hello,
     prepare: () => introduce({ type: "prepare", token: tokens.current }, queries.list()),
     token: () => tokens.current,
+    awaits: () => state.sent > state.settled || queries.awaited,
     received: receive,
     ended(reason) {
       // First, since the app may ask for a dial as soon as it hears, and no patch may come while rows are described.
@@ -98,6 +70,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   let onlineFrom = 0;
 
   let welcome: Welcome | undefined;
+  let uplink: Uplink | undefined;
   /**
    * Writes are `sent` before this socket's first patch, whose ledger has come ahead of it. A node may end a socket for a write,
    * as when the ledger has no room for its outcome. They are then `refused` until a first patch, which could otherwise never come.
@@ -137,9 +110,9 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     host.report({ connection, error: problem, behindMs, progress: ahead.progress });
   }
 
-  function send(message: object): void {
-    link.send(JSON.stringify(message));
-  }
+  /** Before the first patch the node reads only what it has asked for, so it owes no receipt for anything else. */
+  const send = (message: object) => (link.live ? uplink!.sendAhead : link.send)(JSON.stringify(message));
+  const answer = (message: object) => uplink!.answer(JSON.stringify(message));
 
   function tellSeatsLive(): void {
     host.toSeats({ type: "live", presence: welcome!.presence });
@@ -205,7 +178,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     if (!sendsWrites()) return;
     // A write that overtook the latest token would run under former claims.
     const writes = token === offered.token ? outbox.flush(stored, !link.live) : [];
-    for (const message of [...(link.live ? queries.flush() : []), ...writes]) link.send(message);
+    for (const message of [...(link.live ? queries.flush() : []), ...writes]) uplink!.send(message);
   }
 
   function ended(reason: Problem | undefined): void {
@@ -264,9 +237,10 @@ export function newSession(config: SessionConfig, start: SessionStart) {
         welcome &&= { ...welcome, line: message.line };
         return;
       case "need_content":
-        return send({ type: "have", content: synced?.content(link.brief(true)) });
+        return answer({ type: "have", content: synced?.content(link.brief(true)) });
       case "verify":
-        if (synced?.verify(atob(message.kept), message.digest ?? atob(message.sum!))) return send({ type: "verified" });
+        if (synced?.verify(atob(message.kept), message.digest ?? atob(message.sum!)))
+          return answer({ type: "verified" });
         synced?.forget(state.position.step);
         return link.mistaken();
       case "stored":
@@ -274,6 +248,8 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       case "beat":
         beat = { behindMs: message.behind_ms, at: performance.now() };
         return link.markBeat(message.idle, message.rest_ms);
+      case "got":
+        return uplink!.got(message.parts);
       case "invite":
         return link.invited();
       case "place":
@@ -299,7 +275,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     }
     welcome = message;
     if (earlyWrites === "sent") earlyWrites = undefined;
-    link.welcomed(welcome);
+    uplink = link.welcomed(welcome);
     flush();
     if (synced) void inSlices(synced.keying());
     const named = !state.client;

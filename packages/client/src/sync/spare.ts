@@ -10,6 +10,7 @@
  *   the client no sooner, and the present one may only be slow.
  */
 import { attempt } from "../attempt.ts";
+import type { Route } from "./fallback.ts";
 import { DIAL_MS, LONGEST_BEAT_MS, SLOW_DIAL_MS, SPARE_RETRY_MS } from "./limits.ts";
 import type { SpareMessage } from "./messages.ts";
 import { between, clamp, type Nodes } from "./nodes.ts";
@@ -17,12 +18,10 @@ import type { Wire } from "./wire.ts";
 
 export const PING = '{"type":"ping"}';
 
-export interface Connection {
+export interface Connection extends Route {
   readonly wire: Wire;
   /** Its hello was made before the dial, and the wire sends it. */
   readonly helloInDial: boolean;
-  /** The index of its address. */
-  readonly at: number;
   readonly dialedAt: number;
   open: boolean;
   /** When it is given up, unless something comes. */

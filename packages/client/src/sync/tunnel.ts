@@ -7,16 +7,21 @@ import {
   BUFFERED_MS,
   FAILED_REQUESTS,
   FIRST_BACKOFF_MS,
-  LEAST_SENT_BYTES,
+  FIRST_SENT_BYTES,
+  LEAST_BODY_BYTES,
+  MOST_RECEIVED_BYTES,
   MOST_SENT_BYTES,
   REQUEST_MS,
   SEND_MS,
   STREAMING_GAP_MS,
+  UNTRIED_SENDS,
 } from "./limits.ts";
+import { meetNeighbours } from "./neighbours.ts";
+import type { BodySize, Path } from "./path.ts";
 import { joined } from "./wire.ts";
 
 const PREAMBLE = 1;
-const GONE = 410;
+const [GONE, BUSY] = [410, 503];
 const [TEXT, BINARY, CLOSE] = [0x81, 0x82, 0x88];
 
 const encoder = new TextEncoder();
@@ -35,25 +40,26 @@ async function wordsOf(response: Response): Promise<string> {
   return text.slice("levada ".length);
 }
 
-/** Whether a request reaches a node that would answer a socket at once. */
-export function probe(send: typeof fetch, url: string, patienceMs: number): Promise<boolean> {
+export const withParam = (url: string, param: string) => `${url}${url.includes("?") ? "&" : "?"}${param}`;
+
+/** `calm` if a request reaches a node that would answer a socket at once, and `slow` if the node or the link may need time. */
+export type Probed = "calm" | "slow" | "blocked";
+
+export function probe(send: typeof fetch, url: string, patienceMs: number): Promise<Probed> {
   const request = new AbortController();
   const timer = setTimeout(() => request.abort(), patienceMs);
   return post(send, url, "probe", { signal: request.signal })
-    .then(wordsOf)
-    .then(
-      () => true,
-      () => false,
-    )
+    .then(async (response): Promise<Probed> => (response.status === BUSY ? "slow" : (await wordsOf(response), "calm")))
+    .catch(() => (request.signal.aborted ? "slow" : "blocked"))
     .finally(() => clearTimeout(timer));
 }
 
 /** A client's frame must be masked, which a mask of zeroes does. */
-function framed(text: string): Uint8Array {
-  const payload = encoder.encode(text);
+function framed(frame: string | Uint8Array): Uint8Array {
+  const [kind, payload] = typeof frame === "string" ? [TEXT, encoder.encode(frame)] : [BINARY, frame];
   const n = payload.length;
   const length = n < 126 ? [128 + n] : n < 65_536 ? [254, n >> 8, n] : [255, 0, 0, 0, 0, n >> 24, n >> 16, n >> 8, n];
-  return joined([Uint8Array.of(TEXT, ...length, 0, 0, 0, 0), payload]);
+  return joined([Uint8Array.of(kind, ...length, 0, 0, 0, 0), payload]);
 }
 
 /** Returns a function that takes a node's bytes as they come, and yields each frame that they complete. */
@@ -82,10 +88,23 @@ async function readChunks(response: Response, take: (chunk: Uint8Array) => void)
   for (let next; !(next = await reader.read()).done;) take(next.value);
 }
 
+type Request = (signal: AbortSignal, allow: (ms: number) => void) => Promise<Response>;
+
+interface Direction {
+  readonly request: Request;
+  readonly size: BodySize;
+  /** How long the body of the latest request may have been. */
+  length(): number;
+  progress(): number;
+}
+
 export type Tunnel = ReturnType<typeof openTunnel>;
 
-export function openTunnel(send: typeof fetch, url: string) {
+export function openTunnel(send: typeof fetch, url: string, path: Path) {
   const requests = new Set<AbortController>();
+  /** The request that waits for the node's bytes. */
+  let waiting: AbortController | undefined;
+  const neighbours = meetNeighbours(url, () => waiting?.abort());
   const unframe = unframer();
   let id: string | undefined;
   let ended = false;
@@ -98,9 +117,8 @@ export function openTunnel(send: typeof fetch, url: string) {
   /** The bytes that the node may not have, which follow `taken` others. */
   const unsent: Uint8Array[] = [];
   let taken = 0;
-  let sendBytes = LEAST_SENT_BYTES;
-
-  type Request = (signal: AbortSignal, allow: (ms: number) => void) => Promise<Response>;
+  /** The length of the latest body that was sent. */
+  let sentBytes = 0;
 
   /** Returns the status of a request that is given up after some time, or 0 if it fails. */
   async function attempt(request: Request): Promise<number> {
@@ -108,6 +126,7 @@ export function openTunnel(send: typeof fetch, url: string) {
     let timer: ReturnType<typeof setTimeout> | undefined;
     const allow = (ms: number) => (clearTimeout(timer), (timer = setTimeout(() => control.abort(), ms)));
     requests.add(control);
+    if (request === receive) waiting = control;
     allow(REQUEST_MS);
     const { ok, status } = await request(control.signal, allow).catch(() => ({ ok: false, status: 0 }));
     clearTimeout(timer);
@@ -116,24 +135,29 @@ export function openTunnel(send: typeof fetch, url: string) {
     return status;
   }
 
-  /** Makes a request for as long as it is wanted. Returns false if it keeps failing with no progress. */
-  async function repeat(request: Request, progress: () => number, wanted: () => boolean): Promise<boolean> {
+  /** Makes a request for as long as it is wanted. Returns false if it keeps failing with no progress, however short it is. */
+  async function repeat({ request, size, length, progress }: Direction, wanted: () => boolean): Promise<boolean> {
     for (let failures = 0; wanted();) {
-      const before = progress();
+      const [before, began] = [progress(), performance.now()];
       const status = await attempt(request);
-      failures = status === 200 || progress() > before ? 0 : failures + 1;
-      if (status === GONE || failures >= FAILED_REQUESTS) return false;
-      if (failures > 1 && !ended)
-        await new Promise((resolve) => setTimeout(resolve, FIRST_BACKOFF_MS * (failures - 1)));
+      if (status === GONE) return false;
+      if (status === 200 || progress() > before || ended) failures = 0;
+      else if (failures === 0 || !size.shrink(length(), performance.now() - began)) failures++;
+      if (failures >= FAILED_REQUESTS) return false;
+      if (failures > 1) await new Promise((resolve) => setTimeout(resolve, FIRST_BACKOFF_MS * (failures - 1)));
     }
     return true;
   }
 
   const receive: Request = async (signal, allow) => {
-    const verb = streaming ? "stream" : "poll";
-    if (streaming) allow(openingMs + BUFFERED_MS);
+    const waitMs = neighbours.waitMs();
+    const verb = streaming && waitMs === undefined && performance.now() >= path.streamsAt ? "stream" : "poll";
+    if (verb === "stream") allow(openingMs + BUFFERED_MS);
     streaming = false;
-    const response = await post(send, url, `${verb} ${id} ${received}`, { signal });
+    let asked = waitMs === undefined ? url : withParam(url, `wait=${waitMs}`);
+    if (path.down.bytes < MOST_RECEIVED_BYTES) asked = withParam(asked, `most=${path.down.bytes}`);
+    const from = received;
+    const response = await post(send, asked, `${verb} ${id} ${from}`, { signal });
     if (!response.ok) return response;
     let firstAt: number | undefined;
     let alone = false;
@@ -151,6 +175,7 @@ export function openTunnel(send: typeof fetch, url: string) {
       deliver(chunk);
     });
     if (firstAt === undefined) throw new Error("the answer is empty");
+    path.down.worked(received - from, MOST_RECEIVED_BYTES);
     return response;
   };
 
@@ -171,10 +196,12 @@ export function openTunnel(send: typeof fetch, url: string) {
     }
   }
 
-  const upload: Request = async (signal) => {
+  const upload: Request = async (signal, allow) => {
     const bytes: Uint8Array[] = [];
-    let room = sendBytes;
+    let room = path.up.bytes;
     for (let i = 0; i < unsent.length && room > 0; room -= bytes[i++]!.length) bytes.push(unsent[i]!.subarray(0, room));
+    sentBytes = path.up.bytes - room;
+    if (sentBytes > Math.max(path.up.passed, LEAST_BODY_BYTES)) allow(UNTRIED_SENDS * (SEND_MS + openingMs));
     const began = performance.now();
     const response = await post(send, url, `send ${id} ${taken}`, { signal }, bytes);
     if (!response.ok) return response;
@@ -184,8 +211,8 @@ export function openTunnel(send: typeof fetch, url: string) {
       taken += n;
       if ((unsent[0] = unsent[0]!.subarray(n)).length === 0) unsent.shift();
     }
-    const fitting = ((sendBytes - room) * (SEND_MS + openingMs)) / (performance.now() - began + 1);
-    sendBytes = Math.floor(Math.min(Math.max(fitting, LEAST_SENT_BYTES), MOST_SENT_BYTES));
+    const fitting = (sentBytes * (SEND_MS + openingMs)) / (performance.now() - began + 1);
+    path.up.worked(sentBytes, Math.floor(Math.min(Math.max(fitting, FIRST_SENT_BYTES), MOST_SENT_BYTES)));
     return response;
   };
 
@@ -195,7 +222,8 @@ export function openTunnel(send: typeof fetch, url: string) {
     await undefined; // so that the messages of one turn share a request
     const wanted = () => (uploading = !ended && unsent.length > 0);
     // The node's last frames, which say why it has closed, get a moment to come.
-    if (!(await repeat(upload, () => taken, wanted)) && !ended) setTimeout(fail, openingMs + FIRST_BACKOFF_MS);
+    const direction = { request: upload, size: path.up, length: () => sentBytes, progress: () => taken };
+    if (!(await repeat(direction, wanted)) && !ended) setTimeout(fail, openingMs + FIRST_BACKOFF_MS);
   }
 
   async function run(): Promise<void> {
@@ -208,11 +236,8 @@ export function openTunnel(send: typeof fetch, url: string) {
     openingMs = performance.now() - began;
     if (id && !ended) {
       tunnel.onopen?.();
-      await repeat(
-        receive,
-        () => received,
-        () => !ended,
-      );
+      const direction = { request: receive, size: path.down, length: () => path.down.bytes, progress: () => received };
+      await repeat(direction, () => !ended);
     }
     fail();
   }
@@ -229,14 +254,15 @@ export function openTunnel(send: typeof fetch, url: string) {
     onmessage: null as ((event: { data: string | ArrayBuffer }) => void) | null,
     onclose: null as (() => void) | null,
 
-    send(text: string): void {
-      unsent.push(framed(text));
+    send(frame: string | Uint8Array): void {
+      unsent.push(framed(frame));
       if (!uploading) void uploadAll();
     },
 
     close(): void {
       if (ended) return;
       ended = true;
+      neighbours.leave();
       for (const request of requests) request.abort();
       // If this is lost, the node ends the tunnel by itself.
       if (id) void attempt((signal, allow) => (allow(SEND_MS), post(send, url, `close ${id} 0`, { signal })));

@@ -9,9 +9,9 @@ import { GOT_MS, MAX_EARLY_HELLO_BYTES, MAX_FRAME_BYTES, MAX_OFFER_LENGTH } from
 
 const PROTOCOL = "levada";
 const COMPRESSED_PATCH = 2;
-const PART = 3;
-const LAST_PART = 1;
-const OF_TEXT = 2;
+export const PART = 3;
+export const LAST_PART = 1;
+export const OF_TEXT = 2;
 // An earlier node sends a patch as one message, and the package `ws` would take only 100 MiB.
 const WS_OPTIONS = { maxPayload: MAX_FRAME_BYTES };
 
@@ -137,7 +137,7 @@ export function newWire(
   else offer(hello).then(dial, () => dial());
 
   return {
-    send: (frame: string) => socket?.send(frame),
+    send: (frame: string | Uint8Array<ArrayBuffer>) => socket?.send(frame),
 
     /** The listener hears nothing more. */
     close(): void {

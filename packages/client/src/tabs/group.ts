@@ -9,7 +9,7 @@ import type { App } from "../view/app.ts";
 import { throwLater } from "../live.ts";
 import type { StorageDriver } from "../storage/driver.ts";
 import { newLead, type Lead } from "./lead.ts";
-import type { SessionConfig } from "../sync/session.ts";
+import type { SessionConfig } from "../sync/start.ts";
 import { loggedOut, logOut, onLogout, showUnsaved } from "./logout.ts";
 import { postOnce } from "./tabs.ts";
 import { failedStatus, newTrader } from "./trade.ts";

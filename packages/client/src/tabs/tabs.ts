@@ -7,7 +7,7 @@
 import { onSleep } from "../sleep.ts";
 import type { Settlement } from "../storage/storage.ts";
 import type { Interest } from "../sync/queries.ts";
-import type { Connection } from "../sync/session.ts";
+import type { Connection } from "../sync/start.ts";
 
 // A tab that is in view asks this often whether the leader is awake, and takes over after so many asks without a word.
 // That the leader is stuck does not count as one.

@@ -1,0 +1,73 @@
+package client
+
+import (
+	"time"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	// A message of over wholeBytes goes in parts of partBytes.
+	wholeBytes, partBytes = 16 << 10, 8 << 10
+	// leastWindow parts may always be unanswered, and more while they wait in the link for less than longestQueued.
+	leastWindow   = 2
+	longestQueued = 250 * time.Millisecond
+)
+
+// uplink keeps a socket's messages in their order, and lets only a short time's worth of a long one into the link. So a fresh
+// token never waits long behind it. protocol/README.md has the rules, under "Parts from the client".
+type uplink struct {
+	takesParts bool // the node does
+
+	waiting   [][]byte
+	begun     bool        // the first of them is the rest of a long message
+	sentAt    []time.Time // of each unanswered part
+	answered  uint64
+	spare     float64 // the window beyond leastWindow
+	roundTrip time.Duration
+}
+
+// passes reports whether a message may overtake those that wait.
+func passes(m protocol.Message) bool {
+	switch m := m.(type) {
+	case *protocol.Token, *protocol.Ping, *protocol.Watched:
+		return true
+	case *protocol.Got:
+		return m.Settled == 0
+	}
+	return false
+}
+
+// got takes how many parts the node has read.
+func (u *uplink) got(now time.Time, parts uint64) {
+	for ; u.answered < parts && len(u.sentAt) > 0; u.answered, u.sentAt = u.answered+1, u.sentAt[1:] {
+		took := now.Sub(u.sentAt[0])
+		if u.answered == 0 || took < u.roundTrip {
+			u.roundTrip = took
+		}
+		if took > u.roundTrip+longestQueued {
+			u.spare = max(u.spare-0.5, 0)
+		} else if u.begun {
+			u.spare++
+		}
+	}
+}
+
+// pump sends what may go now.
+func (u *uplink) pump(now time.Time, send func(frame)) {
+	for len(u.waiting) > 0 {
+		next := u.waiting[0]
+		if !u.begun && (!u.takesParts || len(next) <= wholeBytes) {
+			send(frame{data: next})
+		} else if float64(len(u.sentAt)) >= leastWindow+u.spare {
+			return
+		} else {
+			n := min(len(next), partBytes)
+			u.waiting[0], u.begun, u.sentAt = next[n:], n < len(next), append(u.sentAt, now)
+			send(frame{protocol.AppendPart(nil, next[:n], !u.begun, true), true})
+		}
+		if !u.begun {
+			u.waiting[0], u.waiting = nil, u.waiting[1:]
+		}
+	}
+}

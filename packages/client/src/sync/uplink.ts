@@ -1,0 +1,128 @@
+/**
+ * What a client sends on one connection, and whether that arrives: see "Parts from the client" in protocol/README.md.
+ *
+ * A long message goes in parts, of which only a short time's worth are unanswered, so a fresh token never waits long behind
+ * it. An empty part asks whether the messages before it have come.
+ */
+import { DEAF_PATIENCES, LEAST_WINDOW, PART_BYTES, QUEUED_MS, WHOLE_LENGTH } from "./limits.ts";
+import { LAST_PART, OF_TEXT, PART, joined } from "./wire.ts";
+
+interface Owner {
+  readonly beatMs: number;
+  readonly patienceMs: number;
+  send(frame: string | Uint8Array<ArrayBuffer>): void;
+}
+
+interface Events {
+  /** The client still waits for what one of its messages should bring. */
+  awaits(): boolean;
+  /** The node has long given no sign that anything reaches it. This is repeated while that lasts. */
+  unheard(): void;
+}
+
+export type Uplink = ReturnType<typeof newUplink>;
+
+/** A node of an earlier release takes no parts. */
+export function newUplink(takesParts: boolean, owner: Owner, events: Events) {
+  /** Messages in their order. A long one that has begun is what remains of its bytes. */
+  const waiting: (string | Uint8Array)[] = [];
+  /** When each unanswered part was sent. */
+  const sentAt: number[] = [];
+  let answered = 0;
+  let window = 2 * LEAST_WINDOW;
+  let roundTripMs = Infinity;
+  /** A message has been sent since the last part. */
+  let unasked = false;
+  let timer: ReturnType<typeof setTimeout> | undefined;
+
+  const mustAsk = () => unasked && (answered === 0 || events.awaits());
+
+  function wait(): void {
+    clearTimeout(timer);
+    timer = undefined;
+    if (sentAt.length > 0) timer = setTimeout(overdue, DEAF_PATIENCES * owner.patienceMs);
+    else if (unasked) timer = setTimeout(() => (mustAsk() ? ask() : ((unasked = false), wait())), owner.beatMs);
+  }
+
+  function overdue(): void {
+    wait();
+    uplink.overdue = true;
+    events.unheard();
+  }
+
+  function sendPart(bytes: Uint8Array, last: boolean): void {
+    unasked = false;
+    if (sentAt.push(performance.now()) === 1) wait();
+    owner.send(joined([Uint8Array.of(PART, last ? LAST_PART | OF_TEXT : OF_TEXT), bytes]));
+  }
+
+  const ask = () => sendPart(new Uint8Array(), false);
+
+  function pump(): void {
+    for (let next; (next = waiting[0]) !== undefined;) {
+      if (typeof next === "string") {
+        if (takesParts && next.length > WHOLE_LENGTH) waiting[0] = new TextEncoder().encode(next);
+        else uplink.sendAhead(waiting.shift() as string);
+      } else if (sentAt.length < window) {
+        waiting[0] = next.subarray(PART_BYTES);
+        if (next.length <= PART_BYTES) waiting.shift();
+        sendPart(next.subarray(0, PART_BYTES), next.length <= PART_BYTES);
+      } else return;
+    }
+  }
+
+  const uplink = {
+    /** Since `unheard`, nothing has shown that the path is only slow. */
+    overdue: false,
+
+    /** All that matters of what was sent is known to have arrived. */
+    get clear(): boolean {
+      return sentAt.length === 0 && !mustAsk();
+    },
+
+    /** A long message is on its way, which another connection would have to begin anew. */
+    get midway(): boolean {
+      return waiting.length > 0;
+    },
+
+    send(message: string): void {
+      waiting.push(message);
+      pump();
+    },
+
+    /** Sends a short message, which passes those that wait. */
+    sendAhead(message: string): void {
+      owner.send(message);
+      unasked = takesParts;
+      if (timer === undefined) wait();
+    },
+
+    /** Sends what the node has asked for. It may then read nothing more until its first patch, so the question goes first. */
+    answer(message: string): void {
+      if (takesParts) ask();
+      uplink.send(message);
+      unasked = false;
+    },
+
+    /** The node has had so many parts. It repeats that while it is busy with earlier messages. */
+    got(parts = 0): void {
+      for (; answered < parts && sentAt.length > 0; answered++) {
+        const ms = performance.now() - sentAt.shift()!;
+        roundTripMs = Math.min(roundTripMs, ms);
+        if (ms > roundTripMs + QUEUED_MS) window = Math.max(window - 0.5, LEAST_WINDOW);
+        else if (uplink.midway) window++;
+      }
+      uplink.excuse();
+      pump();
+    },
+
+    /** The answer may be behind something long that is coming from the node. */
+    excuse(): void {
+      uplink.overdue = false;
+      wait();
+    },
+
+    stop: () => clearTimeout(timer),
+  };
+  return uplink;
+}
