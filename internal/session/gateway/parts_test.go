@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -98,6 +99,52 @@ func TestAClientIsNotSlowWhileItGetsParts(t *testing.T) {
 			}
 			if slow := r.Stats()["closed_slow"] > 0; slow == (name == "what it has got") {
 				t.Errorf("a client that says %s is slow: %v", name, slow)
+			}
+		})
+	}
+}
+
+func (p *peer) sendPart(bytes []byte, last bool) {
+	p.sendBytes(masked(ws.NewBinaryFrame(protocol.AppendPart(nil, bytes, last, true))))
+}
+
+func TestOtherMessagesPassOneThatComesInParts(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		p, g := r.connect(helloInParts())
+		text, _ := protocol.Marshal(&protocol.Open{Queries: []protocol.Query{crowdQuery}})
+		p.sendPart(text[:9], false)
+		p.sendPart(nil, false)
+		p.send(&protocol.Close{IDs: []uint32{7}})
+		for want := range uint64(2) {
+			if got := expect[*protocol.Got](p); got.Parts != want+1 {
+				t.Errorf("part %d is confirmed as %d", want+1, got.Parts)
+			}
+		}
+		if synctest.Wait(); g.callCount() != 1 {
+			t.Errorf("before the last part, %d messages were handled", g.callCount())
+		}
+		p.sendPart(text[9:], true)
+		if synctest.Wait(); g.callCount() != 2 {
+			t.Errorf("after the last part, %d messages were handled", g.callCount())
+		}
+	})
+}
+
+func TestAMessageInPartsHasTheLimitsOfAnyOther(t *testing.T) {
+	for code, parts := range map[protocol.Code]int{protocol.Slow: 1, protocol.TooLarge: protocol.MaxWriteBytes>>20 + 1} {
+		simulated(t, func(t *testing.T, r *rig) {
+			p, _ := r.connect(helloInParts())
+			must(t, p.SetDeadline(time.Time{}))
+			for range parts {
+				p.sendPart(make([]byte, 1<<20), false)
+			}
+			for {
+				if refusal, ok := p.message().(*protocol.Error); ok {
+					if synctest.Wait(); refusal.Code != code || r.clientBytes.used.Load() != 0 {
+						t.Errorf("%d parts got %v, and %d bytes are still charged", parts, refusal, r.clientBytes.used.Load())
+					}
+					return
+				}
 			}
 		})
 	}
