@@ -34,7 +34,8 @@ function launch(user: number, { db = new DatabaseSync(":memory:"), url = rig.add
       seen.dialed.push(new URL(url));
       this.on("message", (data, binary) => {
         const message = binary ? {} : JSON.parse(String(data));
-        if (message.type === "welcome") seen.welcomedAt.push(new URL(url).host);
+        // A welcome may come in parts.
+        if (Buffer.from(data as ArrayBuffer).includes('"type":"welcome"')) seen.welcomedAt.push(new URL(url).host);
         if (message.type === "place") seen.told = message;
       });
     }
