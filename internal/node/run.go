@@ -177,7 +177,7 @@ func (s Shared) installation() (*install.Installation, error) {
 	in := install.New(db)
 	in.AppliesFile, in.StartReassigns = s.Log == "", s.Reassign
 	in.PollForMigrations = s.Config.PollForMigrations
-	db.FailoverMayLoseWrites = s.Config.FailoverMayLoseWrites
+	db.FailoverMayLoseWrites, db.KeepsAsking = s.Config.FailoverMayLoseWrites, true
 	return in, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/levada-sync/levada/internal/pg/failover"
+	"github.com/levada-sync/levada/internal/pg/pghosts"
 )
 
 // Prefixes of the logical messages that we commit. A heartbeat's commit is a version; a barrier's is not.
@@ -27,15 +28,18 @@ type Committer struct {
 	warned error
 }
 
-func (db *DB) ConnectCommitter(ctx context.Context, purpose string) (_ *Committer, err error) {
-	c := &Committer{}
-	config := db.Configure(purpose, Settings{"client_min_messages": "warning"})
-	// A commit whose wait for the standbys is cancelled succeeds, with only a warning.
-	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
-		c.warned = fmt.Errorf("a commit may not have reached the standbys: %s", notice.Message)
+func (db *DB) ConnectCommitter(ctx context.Context, purpose string) (*Committer, error) {
+	plain := pghosts.Pgx("", db.Configure(purpose, Settings{"client_min_messages": "warning"}))
+	open := func(ctx context.Context, config *pgconn.Config) (c *Committer, conn *pgconn.PgConn, err error) {
+		c = new(Committer)
+		// A commit whose wait for the standbys is cancelled succeeds, with only a warning.
+		config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
+			c.warned = fmt.Errorf("a commit may not have reached the standbys: %s", notice.Message)
+		}
+		c.Conn, conn, err = plain.Open(ctx, config)
+		return c, conn, err
 	}
-	c.Conn, err = pgx.ConnectConfig(ctx, config)
-	return c, err
+	return pghosts.Connect(ctx, db.Primaries.Logins, pghosts.Kind[*Committer]{Name: "committer", Config: plain.Config, Open: open})
 }
 
 // Barrier returns a position up to which the standbys have the WAL: the end of the WAL just before this commit. It ignores

@@ -61,7 +61,7 @@ func (db *DB) Configure(purpose string, extra Settings) *pgx.ConnConfig {
 }
 
 func (db *DB) Connect(ctx context.Context, purpose string, extra Settings) (*pgx.Conn, error) {
-	return pgx.ConnectConfig(ctx, db.Configure(purpose, extra))
+	return pghosts.Connect(ctx, db.Primaries.Logins, pghosts.Pgx("pgx", db.Configure(purpose, extra)))
 }
 
 func (db *DB) ConfigureReplication(purpose string, extra Settings) *pgconn.Config {
@@ -71,7 +71,7 @@ func (db *DB) ConfigureReplication(purpose string, extra Settings) *pgconn.Confi
 }
 
 func (db *DB) ConnectReplication(ctx context.Context, purpose string, extra Settings) (*pgconn.PgConn, error) {
-	return pgurl.Connect(ctx, db.ConfigureReplication(purpose, extra))
+	return pghosts.Connect(ctx, db.Primaries.Logins, pghosts.Plain("plain", db.ConfigureReplication(purpose, extra)))
 }
 
 func ExplainConnect(err error) error {
@@ -81,14 +81,26 @@ func ExplainConnect(err error) error {
 	return err
 }
 
-// WithConn lends a connection to the app's database, with Levada's settings.
+// WithConn lends a connection to the app's database, with Levada's settings. Use must leave no setting or lock in it.
 func WithConn(ctx context.Context, db *DB, use func(*pgx.Conn) error) error {
+	if db.KeepsAsking {
+		return pghosts.Lend(ctx, db.Primaries.Logins, pghosts.Pgx("questions", db.Configure("control", nil)), use)
+	}
 	conn, err := db.Connect(ctx, "control", nil)
 	if err != nil {
 		return err
 	}
 	defer HangUp(conn)
 	return use(conn)
+}
+
+// Ask is WithConn for a question that has an answer.
+func Ask[T any](ctx context.Context, db *DB, ask func(*pgx.Conn) (T, error)) (answer T, err error) {
+	err = WithConn(ctx, db, func(conn *pgx.Conn) (err error) {
+		answer, err = ask(conn)
+		return err
+	})
+	return answer, err
 }
 
 // UnlockAll does not leave it to the end of the session, which Postgres gets to only after we have moved on.

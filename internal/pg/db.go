@@ -29,6 +29,8 @@ type DB struct {
 	// successor. Tests make it longer, unless that is their subject, since an overloaded machine freezes every process.
 	Lease     time.Duration
 	Primaries *pghosts.Primaries
+	// KeepsAsking says that the process runs for long, so WithConn keeps its connection for the next question.
+	KeepsAsking bool
 
 	Config *pgx.ConnConfig
 	Log    *slog.Logger
@@ -51,7 +53,6 @@ func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
 		return nil, fmt.Errorf("%w: %w", ErrSetup, err)
 	}
 	config := pool.ConnConfig
-	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, 10*time.Second)
 	primaries := pghosts.ChoosePrimary(&config.Config)
 	config.DialFunc, config.BuildFrontend = Watching(config.DialFunc), watchedFrontend
 	config.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement

@@ -3,17 +3,14 @@ package pg
 import (
 	"context"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 )
 
 // History returns what Tail.History would now.
-func (db *DB) History(ctx context.Context) (history uint64, err error) {
-	conn, err := db.Connect(ctx, "control", nil)
-	if err != nil {
-		return 0, err
-	}
-	defer HangUp(conn)
-	err = conn.QueryRow(ctx, "select "+HistorySQL).Scan(&history)
-	return history, err
+func (db *DB) History(ctx context.Context) (uint64, error) {
+	now, err := db.Now(ctx)
+	return now.History, err
 }
 
 // Moment is how Postgres stands.
@@ -25,13 +22,10 @@ type Moment struct {
 
 // Now returns the present Moment. It needs nothing that Install makes.
 func (db *DB) Now(ctx context.Context) (m Moment, err error) {
-	conn, err := db.Connect(ctx, "control", nil)
-	if err != nil {
-		return m, err
-	}
-	defer HangUp(conn)
-	err = conn.QueryRow(ctx, `select pg_current_wal_insert_lsn() - '0/0', `+HistorySQL+`, clock_timestamp()`).
-		Scan(&m.Position, &m.History, &m.Clock)
+	err = WithConn(ctx, db, func(conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, `select pg_current_wal_insert_lsn() - '0/0', `+HistorySQL+`, clock_timestamp()`).
+			Scan(&m.Position, &m.History, &m.Clock)
+	})
 	return m, err
 }
 

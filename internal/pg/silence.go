@@ -120,14 +120,25 @@ func (db *DB) watchConn(conn *WatchedConn, pid uint32, patience time.Duration) {
 	}
 }
 
-// Says asks a question on a new connection. It is false unless Postgres soon says yes.
-func (db *DB) Says(ctx context.Context, question string, args ...any) (yes bool) {
-	ctx, cancel := context.WithTimeout(ctx, AskTimeout)
+// Says is false unless Postgres soon says yes. A late answer is still read, since cutting it off would cost two logins: one to
+// cancel the question, and one for the next.
+func (db *DB) Says(ctx context.Context, question string, args ...any) bool {
+	soon, cancel := context.WithTimeout(ctx, AskTimeout)
 	defer cancel()
-	conn, err := db.Connect(ctx, "control", nil)
-	if err != nil {
+	answer := make(chan bool, 1)
+	go func() {
+		var yes bool
+		err := WithConn(soon, db, func(conn *pgx.Conn) error {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), SilenceTimeout)
+			defer cancel()
+			return conn.QueryRow(ctx, question, args...).Scan(&yes)
+		})
+		answer <- yes && err == nil
+	}()
+	select {
+	case yes := <-answer:
+		return yes
+	case <-soon.Done():
 		return false
 	}
-	defer HangUp(conn)
-	return conn.QueryRow(ctx, question, args...).Scan(&yes) == nil && yes
 }

@@ -86,27 +86,6 @@ func (w *Writer) unlessHalfRestored(ctx context.Context, p pending, o outcome) o
 	return outcome{rejection: o.rejection}
 }
 
-// expectHistory fails unless the connection is to that history of Postgres. Any will do for 0.
-func (p *pool) expectHistory(ctx context.Context, c *conn, history uint64) error {
-	if history == 0 || c.history == history {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	p.roundTrips.Add(1)
-	results, err := c.Exec(ctx, "SELECT "+pg.HistorySQL).ReadAll()
-	if err == nil {
-		c.history, err = strconv.ParseUint(string(results[0].Rows[0][0]), 10, 64)
-	}
-	if err != nil {
-		return err
-	}
-	if c.history != history {
-		return errOtherHistory
-	}
-	return nil
-}
-
 // check does for a mutator, which runs on the backend's connection, what the pool does for other writes. It spares
 // the first attempt, whose client has only just sent it.
 func (h *historyGuard) check(ctx context.Context, user string, again bool) error {

@@ -1,8 +1,10 @@
 package write
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"strconv"
 	"sync/atomic"
@@ -144,18 +146,29 @@ func TestANodeUsesOnlyTheLedgerThatItFollows(t *testing.T) {
 
 func TestWritesThatWaitForAnotherHistoryOpenFewConnections(t *testing.T) {
 	f := newFixture(t)
-	w, real, node := f.followed()
-	f.settle(w, "c", time.Now(), event(1))
-	node.Store(real + 1)
-	began, before := time.Now(), w.pool.roundTrips.Load()
+	var node atomic.Uint64
+	var dials atomic.Int64
+	node.Store(1)
+	w := f.node(Config{History: node.Load})
+	dial := w.pool.config.DialFunc
+	w.pool.config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		dials.Add(1)
+		return dial(ctx, network, address)
+	}
+	began := time.Now()
 	for range 200 {
 		if r := w.pool.run(t.Context(), attempt{statements: []statement{{sql: "SELECT 1"}}}); !errors.Is(r.err, errOtherHistory) {
 			t.Fatalf("got %+v", r)
 		}
 	}
-	// Each new connection is asked for its history. The writer's own chores may have begun a few at the same moment.
-	if asked, took := w.pool.roundTrips.Load()-before, time.Since(began); asked > 5+took.Milliseconds()/500 {
-		t.Errorf("%d connections were opened in %v", asked, took)
+	strayed := dials.Load()
+	if took := time.Since(began); strayed > 1+took.Milliseconds()/2000 {
+		t.Errorf("%d connections were opened in %v", strayed, took)
+	}
+	present, _ := strconv.ParseUint(f.value("SELECT "+pg.HistorySQL), 10, 64)
+	node.Store(present)
+	if r := w.pool.run(t.Context(), attempt{statements: []statement{{sql: "SELECT 1"}}}); r.err != nil || dials.Load() != strayed {
+		t.Errorf("once the node had followed, it got %v, after %d more logins", r.err, dials.Load()-strayed)
 	}
 }
 

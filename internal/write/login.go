@@ -2,57 +2,82 @@ package write
 
 import (
 	"context"
-	"errors"
-	"sync"
+	"strconv"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/pghosts"
+	"github.com/levada-sync/levada/internal/write/sqlgen"
 )
 
-// One process of Postgres takes all logins in turn, and forks even for a caller that has given up. If each waiting write dialled
-// by itself, the nodes would keep that queue longer than anybody's timeout for good, and no tailer would get through it either.
-const (
-	loginsAtOnce = 2
-	// After a failure, attempts fail alike for so long without asking. It is the log that takes a node to another history.
-	afterRefusal, afterOtherHistory = 250 * time.Millisecond, 2 * time.Second
-)
-
-// logins paces a pool's new connections. Any goroutine may use it.
-type logins struct {
-	turns semaphore
-
-	mu      sync.Mutex
-	failure error  // of the latest
-	history uint64 // that it wanted
-	until   time.Time
+// logIn returns a new connection, to whichever history Postgres has.
+func (p *pool) logIn(ctx context.Context) (*conn, error) {
+	return pghosts.Connect(ctx, p.logins, pghosts.Kind[*conn]{Name: "write", Config: p.config, Open: openConn})
 }
 
-// try calls login in its turn, unless one for the same history of Postgres has just failed.
-func (l *logins) try(ctx context.Context, history uint64, login func() error) error {
-	if err := l.turns.acquire(ctx); err != nil {
+func openConn(ctx context.Context, config *pgconn.Config) (*conn, *pgconn.PgConn, error) {
+	c := &conn{prepared: map[string]string{}}
+	config.AfterConnect = func(ctx context.Context, fresh *pgconn.PgConn) error { // levada.enter still needs the default path
+		results, err := fresh.Exec(ctx, "SET search_path = "+sqlgen.TrustedPath+"; SELECT "+pg.HistorySQL).ReadAll()
+		if err == nil {
+			c.history, err = strconv.ParseUint(string(results[1].Rows[0][0]), 10, 64)
+		}
+		if err == nil {
+			c.copiedTypes, err = copiedTypes(ctx, fresh)
+		}
 		return err
 	}
-	defer l.turns.release()
-	if err := l.recentFailure(history); err != nil {
-		return err
-	}
-	err := login()
-	if ctx.Err() != nil {
-		return err
-	}
-	pause := afterRefusal
-	if errors.Is(err, errOtherHistory) {
-		pause = afterOtherHistory
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.failure, l.history, l.until = err, history, time.Now().Add(pause)
-	return err
+	var err error
+	c.PgConn, err = pgconn.ConnectConfig(ctx, config)
+	return c, c.PgConn, err
 }
 
-func (l *logins) recentFailure(history uint64) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.history != history || time.Now().After(l.until) {
-		return nil
+// isIn reports whether the connection is to that history of Postgres. Any will do for 0.
+func (c *conn) isIn(history uint64) bool { return history == 0 || c.history == history }
+
+// strayTime is how long a connection to another history than the node's stands for what new ones would find. The log is likely
+// to take the node to that history, but the address may also come to lead to the node's.
+func (c *conn) strayTime() time.Duration { return max(2*time.Second, pghosts.Worth(c.PgConn)) }
+
+// stray is the latest connection that has led to another history than the one wanted.
+type stray struct {
+	*conn
+	wanted uint64
+	until  time.Time
+}
+
+// connect returns an unused connection to a history.
+func (p *pool) connect(ctx context.Context, history uint64) (*conn, error) {
+	p.mu.Lock()
+	s := p.stray
+	if s.conn != nil && s.wanted == history && time.Now().Before(s.until) {
+		p.mu.Unlock()
+		return nil, errOtherHistory
 	}
-	return l.failure
+	p.stray = stray{}
+	p.mu.Unlock()
+	if s.conn != nil && s.isIn(history) {
+		return s.conn, nil
+	} else if s.conn != nil {
+		s.close()
+	}
+	c, err := p.logIn(ctx)
+	if err != nil || c.isIn(history) {
+		return c, err
+	}
+	p.keepStray(stray{c, history, time.Now().Add(c.strayTime())})
+	return nil, errOtherHistory
+}
+
+func (p *pool) keepStray(s stray) {
+	p.mu.Lock()
+	if !p.closed || s.conn == nil {
+		p.stray, s = s, p.stray
+	}
+	p.mu.Unlock()
+	if s.conn != nil {
+		s.close()
+	}
 }

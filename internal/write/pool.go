@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/levada-sync/levada/internal/pg/pghosts"
@@ -39,6 +38,8 @@ var sessionSettings = map[string]string{
 	"client_encoding":               "UTF8",
 	"array_nulls":                   "on",
 	"jit":                           "off",
+	"exit_on_error":                 "off", // or a rejection would look like a lost connection
+	"application_name":              sqlgen.ApplicationName,
 
 	"log_parameter_max_length_on_error": "0", // any other gives every error a context, which would make it look nested
 }
@@ -80,8 +81,7 @@ type result struct {
 // pool lends connections first come, first served. A socket has one write in it at a time, so sockets take turns.
 // Long attempts count as patient ones.
 type pool struct {
-	logins logins
-
+	logins     *pghosts.Logins
 	config     *pgconn.Config
 	timeout    time.Duration // of an attempt
 	history    func() uint64 // as in Config
@@ -95,13 +95,14 @@ type pool struct {
 
 	mu     sync.Mutex
 	idle   []*conn // the latest last, and taken first, so that spare ones age and are closed
+	stray  stray
 	closed bool
 }
 
 type conn struct {
 	*pgconn.PgConn
 	prepared map[string]string // names, by SQL
-	history  uint64            // of the server; 0 until it has been asked
+	history  uint64            // of the server
 	schema   *row.Schema
 	used     time.Time
 	wear     int
@@ -123,35 +124,18 @@ func (s semaphore) acquire(ctx context.Context) error {
 
 func (s semaphore) release() { <-s }
 
-// parseURL chooses the primary among several hosts.
-func parseURL(url string) (*pgx.ConnConfig, error) {
+// newPool takes a size of 0 for as many as suit Postgres.
+func newPool(url string, size int) (*pool, error) {
 	pooled, err := pgurl.Parse(url)
 	if err != nil {
 		return nil, err
 	}
-	config := pooled.ConnConfig
+	config := &pooled.ConnConfig.Config
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
-	pghosts.ChoosePrimary(&config.Config)
-	pghosts.KeepAlive(&config.Config, false)
-	config.RuntimeParams["application_name"] = sqlgen.ApplicationName
-	config.RuntimeParams["exit_on_error"] = "off"                             // or a rejection would look like a lost connection
-	config.AfterConnect = func(ctx context.Context, c *pgconn.PgConn) error { // levada.enter still needs the default
-		ctx, cancel := context.WithTimeout(ctx, config.ConnectTimeout) // which pgconn applies only to the login
-		defer cancel()
-		return c.Exec(ctx, "SET search_path = "+sqlgen.TrustedPath).Close()
-	}
-	return config, nil
-}
-
-// newPool takes a size of 0 for as many as suit Postgres.
-func newPool(url string, size int) (*pool, error) {
-	config, err := parseURL(url)
-	if err != nil {
-		return nil, err
-	}
+	logins := pghosts.ChoosePrimary(config).Logins
+	pghosts.KeepAlive(config, false)
 	maps.Copy(config.RuntimeParams, sessionSettings)
-	p := &pool{config: &config.Config, timeout: attemptTimeout, sizing: make(semaphore, 1)}
-	p.logins.turns = make(semaphore, loginsAtOnce)
+	p := &pool{logins: logins, config: config, timeout: attemptTimeout, sizing: make(semaphore, 1)}
 	if size > 0 {
 		p.setSize(size)
 	}
@@ -181,7 +165,7 @@ func (p *pool) learnSize(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, p.config.ConnectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, max(connectTimeout, pghosts.Patience(c.PgConn)))
 	defer cancel()
 	allowed, err := room.Ask(ctx, c.PgConn)
 	p.give(c)
@@ -299,7 +283,7 @@ func (p *pool) ready(ctx context.Context, c *conn, schema *row.Schema) (_ *conn,
 		}
 	}()
 	history := p.history()
-	if c != nil && c.history != 0 && c.history != history {
+	if c != nil && !c.isIn(history) {
 		c.close()
 		c = nil
 	}
@@ -309,34 +293,12 @@ func (p *pool) ready(ctx context.Context, c *conn, schema *row.Schema) (_ *conn,
 		c = nil
 	}
 	if c == nil {
-		err = p.logins.try(ctx, history, func() (err error) {
-			c, err = p.connect(ctx, history)
-			return err
-		})
-	} else if err = p.expectHistory(ctx, c, history); err != nil {
-		c.close()
-	}
-	if err != nil {
-		return nil, err
+		if c, err = p.connect(ctx, history); err != nil {
+			return nil, err
+		}
 	}
 	if schema != nil {
 		c.schema = schema
-	}
-	return c, nil
-}
-
-func (p *pool) connect(ctx context.Context, history uint64) (*conn, error) {
-	fresh, err := pgurl.Connect(ctx, p.config)
-	if err != nil {
-		return nil, err
-	}
-	c := &conn{PgConn: fresh, prepared: map[string]string{}}
-	if err = p.expectHistory(ctx, c, history); err == nil {
-		c.copiedTypes, err = copiedTypes(ctx, fresh)
-	}
-	if err != nil {
-		c.close()
-		return nil, err
 	}
 	return c, nil
 }
@@ -442,5 +404,7 @@ func (p *pool) close() {
 	p.mu.Lock()
 	p.closed = true
 	p.mu.Unlock()
+	p.logins.Forget()
+	p.keepStray(stray{})
 	p.closeIdle(time.Now())
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/levada-sync/levada/internal/pg/pghosts"
 )
 
 // stale reports whether an attempt that failed on a connection might go otherwise on a new one.
@@ -20,6 +22,8 @@ func (c *conn) stale(ctx context.Context, r result) bool {
 	if failure, ok := errors.AsType[*pgconn.PgError](r.err); !ok || r.failed <= 0 || transient(failure) {
 		return false
 	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), max(connectTimeout, pghosts.Patience(c.PgConn)))
+	defer cancel()
 	now, err := copiedTypes(ctx, c.PgConn)
 	return err != nil || now != c.copiedTypes
 }
@@ -58,8 +62,6 @@ const (
 // copiedTypes returns a text that changes with any type that PL/pgSQL copies into a variable. A session makes that copy
 // once, when it first runs the function.
 func copiedTypes(ctx context.Context, c *pgconn.PgConn) (string, error) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), connectTimeout)
-	defer cancel()
 	patterns := [][]byte{[]byte(identifierPattern + `\s*\.\s*` + identifierPattern + `\s*` + typePattern), []byte(typePattern)}
 	answer := c.ExecParams(ctx, copiedTypesSQL, patterns, nil, nil, nil).Read()
 	if answer.Err != nil {

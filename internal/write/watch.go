@@ -10,13 +10,11 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/levada-sync/levada/internal/pg"
-	"github.com/levada-sync/levada/internal/pg/pgurl"
+	"github.com/levada-sync/levada/internal/pg/pghosts"
 )
 
 const (
-	probeGap     = 500 * time.Millisecond
-	probeTimeout = time.Second
+	probeGap = 500 * time.Millisecond
 	// An attempt that has had no answer for suspectAfter is looked into. If Postgres is not at work on it at two probes
 	// in a row, its connection is replaced.
 	suspectAfter = 2 * time.Second
@@ -48,10 +46,11 @@ func (t Trouble) Unwritable(behind time.Duration) time.Duration {
 type watchdog struct {
 	pool      *pool
 	longWork  time.Duration
-	wake      chan struct{}  // signalled by rouse
-	conn      *pgconn.PgConn // nil while it has none; only run may use it
-	connected time.Time      // when conn was made; likewise
-	history   uint64         // the node's when conn was made; after a change, the pool's connections may be to another server
+	wake      chan struct{} // signalled by rouse
+	conn      *conn         // nil while it has none; only run may use it
+	connected time.Time     // when conn was made; likewise
+	history   uint64        // the node's when conn was last used; likewise
+	timedOut  bool          // the last question did; likewise
 
 	mu       sync.Mutex
 	answered time.Time
@@ -193,7 +192,7 @@ func (d *watchdog) run(ctx context.Context) {
 
 func (d *watchdog) probe(ctx context.Context) {
 	began := time.Now()
-	if !locked(d, &d.strayed).IsZero() && began.Sub(d.connected) > afterOtherHistory {
+	if d.conn != nil && !d.conn.isIn(d.pool.history()) && began.Sub(d.connected) > d.conn.strayTime() {
 		d.disconnect() // the address may lead to the right server by now
 	}
 	suspects := olderThan(d, d.inFlight, suspectAfter)
@@ -201,8 +200,10 @@ func (d *watchdog) probe(ctx context.Context) {
 	if _, refused := errors.AsType[*pgconn.PgError](err); refused || ctx.Err() != nil {
 		return // as when it has no connection to spare, which says nothing about the others
 	}
-	if err != nil {
+	if err != nil && !d.isOnlySlow(ctx) {
 		d.pool.closeIdle(began) // whatever ended this connection has probably ended all that have not answered since
+	} else if err != nil {
+		return
 	}
 	d.endOverdue(ctx)
 	for _, f := range suspects {
@@ -221,6 +222,16 @@ func (d *watchdog) probe(ctx context.Context) {
 	}
 }
 
+// isOnlySlow follows a question that had no answer. It reports whether a new connection is slow too, but is made.
+func (d *watchdog) isOnlySlow(ctx context.Context) bool {
+	if !d.timedOut {
+		return false
+	}
+	began := time.Now()
+	_, err := d.query(ctx, "SELECT")
+	return err == nil && time.Since(began) > probeGap
+}
+
 func olderThan[T interface {
 	comparable
 	age() time.Duration
@@ -237,22 +248,18 @@ func olderThan[T interface {
 
 // query connects if it has to.
 func (d *watchdog) query(ctx context.Context, sql string, args ...[]byte) ([][][]byte, error) {
-	if history := d.pool.history(); history != d.history {
+	history := d.pool.history()
+	if history != d.history && d.conn != nil && !d.conn.isIn(history) { // the pool's connections may be to another server now
 		d.disconnect()
-		d.history = history
 	}
-	if d.conn == nil {
-		conn, err := pgurl.Connect(ctx, d.pool.config)
+	if d.history, d.timedOut = history, false; d.conn == nil {
+		conn, err := d.pool.logIn(ctx)
 		if err != nil {
 			return nil, err
 		}
 		d.conn, d.connected = conn, time.Now()
-		rows, err := d.ask(ctx, "SELECT "+pg.HistorySQL, nil)
-		if err != nil {
-			return nil, err
-		}
-		d.noteHistory(d.history == 0 || string(rows[0][0]) == strconv.FormatUint(d.history, 10))
 	}
+	d.noteHistory(d.conn.isIn(history))
 	return d.ask(ctx, sql, args)
 }
 
@@ -267,10 +274,11 @@ func (d *watchdog) noteHistory(isNodes bool) {
 }
 
 func (d *watchdog) ask(ctx context.Context, sql string, args [][]byte) ([][][]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, pghosts.Patience(d.conn.PgConn))
 	defer cancel()
 	result := d.conn.ExecParams(ctx, sql, args, nil, nil, nil).Read()
 	if result.Err != nil {
+		d.timedOut = pgconn.Timeout(result.Err)
 		d.disconnect()
 		return nil, result.Err
 	}
@@ -315,7 +323,7 @@ func (d *watchdog) endProcess(ctx context.Context, f *flight, left time.Duration
 
 func (d *watchdog) disconnect() {
 	if d.conn != nil {
-		(&conn{PgConn: d.conn}).close()
+		d.conn.close()
 		d.conn = nil
 	}
 }

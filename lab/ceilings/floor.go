@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/pg/pghosts"
 	"github.com/levada-sync/levada/internal/pg/stream"
 )
 
@@ -19,7 +20,8 @@ import (
 // probe's commits, which no reader of a slot can get sooner. The function that it returns waits for all commits so far.
 func (s *stack) bareReader(memory string) (finish func() *waits) {
 	config := must(pgconn.ParseConfig(pgURL(0) + "&replication=database&wal_sender_timeout=0&logical_decoding_work_mem=" + memory))
-	conn := must(stream.Connect(ctx, config, stream.Options{Silence: time.Hour}, func(r io.Reader, _ io.Writer) io.Reader { return r }))
+	kind := stream.Kind(config, stream.Options{Silence: time.Hour}, func(r io.Reader, _ io.Writer) io.Reader { return r })
+	conn := must(pghosts.Connect(ctx, new(pghosts.Logins), kind))
 	must(pglogrepl.CreateReplicationSlot(ctx, conn.Postgres, "bare", "pgoutput", pglogrepl.CreateReplicationSlotOptions{Temporary: true}))
 	check(conn.Start(ctx, "bare"))
 

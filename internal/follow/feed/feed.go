@@ -65,6 +65,9 @@ func (f *Feed) Next(ctx context.Context, early bool) ([]row.Transaction, error) 
 		next = f.reader.NextEarly
 	}
 	transactions, err := next(ctx)
+	if history := f.reader.History(); history != 0 {
+		f.Upstream.Primaries.Heard(history)
+	}
 	for errors.Is(err, changelog.ErrOtherEpoch) {
 		// Only Postgres knows which epoch is current: the other may be a stale tailer's.
 		if Superseded(ctx, f.Upstream, f.Epoch) {

@@ -31,7 +31,7 @@ import (
 )
 
 const (
-	lockPause = time.Second           // between tries for the copy lock, each of which is a login
+	lockPause = time.Second           // between tries for the copy lock
 	askPause  = 50 * time.Millisecond // between questions to the other nodes
 )
 

@@ -68,13 +68,12 @@ func LatestState(ctx context.Context, conn *pgx.Conn, epoch string) (*schema.Sta
 	return schema.ParseState(texts...)
 }
 
-// Current returns the epoch that Postgres is in, or ErrNoEpoch. Each call makes a connection.
+// Current returns the epoch that Postgres is in, or ErrNoEpoch.
 func Current(ctx context.Context, db *pg.DB) (row.Epoch, error) {
-	conn, err := db.Connect(ctx, "control", nil)
-	if err != nil {
-		return row.Epoch{}, err
-	}
-	defer pg.HangUp(conn)
+	return pg.Ask(ctx, db, func(conn *pgx.Conn) (row.Epoch, error) { return current(ctx, db, conn) })
+}
+
+func current(ctx context.Context, db *pg.DB, conn *pgx.Conn) (row.Epoch, error) {
 	e, err := Read(ctx, db, conn)
 	switch {
 	case err != nil:
@@ -148,11 +147,10 @@ func CheckCopy(ctx context.Context, db *pg.DB, epoch, line string, version uint6
 
 // HistoryOfCopy is CheckCopy, and returns the lifetime of Postgres that has answered.
 func HistoryOfCopy(ctx context.Context, db *pg.DB, epoch, line string, version uint64) (uint64, error) {
-	conn, err := db.Connect(ctx, "control", nil)
-	if err != nil {
-		return 0, err
-	}
-	defer pg.HangUp(conn)
+	return pg.Ask(ctx, db, func(conn *pgx.Conn) (uint64, error) { return historyOfCopy(ctx, db, conn, epoch, line, version) })
+}
+
+func historyOfCopy(ctx context.Context, db *pg.DB, conn *pgx.Conn, epoch, line string, version uint64) (uint64, error) {
 	e, err := Check(ctx, db, conn, epoch)
 	if err != nil {
 		return 0, err

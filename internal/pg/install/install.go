@@ -326,12 +326,7 @@ func (in *Installation) Outdated(ctx context.Context) (database string, _ error)
 
 // Identity returns what Install did, without checking or installing anything.
 func (in *Installation) Identity(ctx context.Context) (Identity, error) {
-	conn, err := in.DB.Connect(ctx, "control", nil)
-	if err != nil {
-		return Identity{}, err
-	}
-	defer pg.HangUp(conn)
-	return in.identify(ctx, conn)
+	return pg.Ask(ctx, in.DB, func(conn *pgx.Conn) (Identity, error) { return in.identify(ctx, conn) })
 }
 
 func readIdentity(ctx context.Context, conn *pgx.Conn) (id Identity, err error) {

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
-
-	"github.com/levada-sync/levada/internal/pg/pgurl"
 )
 
 const (
@@ -34,22 +34,32 @@ type memory struct {
 
 var memories sync.Map // of *memory, by the list of hosts
 
-// Primaries tells the primary of a URL from those that a failover has left behind.
+// Primaries logs in at the primary of a URL, which it tells from those that a failover has left behind.
 type Primaries struct {
+	Logins *Logins
 	*memory
-	hosts []*pgconn.Config // none if the URL has only one
+	hosts  []*pgconn.Config // none if the URL has only one
+	visits Logins
+	heard  atomic.Uint64
 }
 
-// ChoosePrimary has the connections of a configuration reach only a primary, and pass over silent hosts.
+// Heard says which lifetime of Postgres the log now carries. A connection from before that may be to a former primary.
+func (p *Primaries) Heard(history uint64) {
+	if p.heard.Swap(history) != history {
+		p.Logins.Forget()
+	}
+}
+
+// ChoosePrimary has the connections of a configuration reach only a primary.
 //
 // It also passes over a primary that has come back after a failover, where saved writes would be missing. That is one on an
 // earlier timeline than this process has reached, or than a tailer has followed at another host of the URL. A promoted
 // standby that nobody has followed counts for nothing, since it may have been split off for a test.
 func ChoosePrimary(config *pgconn.Config) *Primaries {
-	p := &Primaries{memory: new(memory)}
-	if Several(config) {
-		config.ValidateConnect = nil
-		p.hosts = apart(config)
+	p := &Primaries{Logins: new(Logins), memory: new(memory)}
+	config.ValidateConnect = nil
+	if hosts := apart(config); len(hosts) > 1 {
+		p.hosts = hosts
 		var list string
 		for _, host := range p.hosts {
 			list += net.JoinHostPort(host.Host, strconv.Itoa(int(host.Port))) + ","
@@ -58,7 +68,6 @@ func ChoosePrimary(config *pgconn.Config) *Primaries {
 		p.memory = shared.(*memory)
 	}
 	config.ValidateConnect = p.validate
-	SkipSilent(config)
 	return p
 }
 
@@ -78,8 +87,9 @@ func (p *Primaries) validate(ctx context.Context, conn *pgconn.PgConn) error {
 		return err
 	}
 	if p.hosts != nil {
+		asked, _ := ctx.Value(hostKey{}).(*pgconn.Config)
 		select {
-		case <-p.surveyIfDue():
+		case <-p.surveyIfDue(asked):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -112,8 +122,8 @@ func (m *memory) admit(ctx context.Context, conn *pgconn.PgConn, l Branch) (err 
 	return nil
 }
 
-// surveyIfDue keeps asking the hosts for as long as the process makes connections, since it may have missed a failover.
-func (p *Primaries) surveyIfDue() (mayGoOn <-chan struct{}) {
+// surveyIfDue keeps asking the other hosts for as long as the process makes connections, since it may have missed a failover.
+func (p *Primaries) surveyIfDue(asked *pgconn.Config) (mayGoOn <-chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if time.Since(p.surveyed) > surveyGap {
@@ -124,15 +134,18 @@ func (p *Primaries) surveyIfDue() (mayGoOn <-chan struct{}) {
 		}
 		go func() {
 			defer done()
-			p.survey()
+			p.survey(asked)
 		}()
 	}
 	return p.firstSurvey.Done()
 }
 
 // survey admits the primaries whose own timelines a tailer has followed.
-func (p *Primaries) survey() {
-	p.Visit(context.Background(), func(ctx context.Context, conn *pgconn.PgConn) {
+func (p *Primaries) survey(asked *pgconn.Config) {
+	others := slices.DeleteFunc(slices.Clone(p.hosts), func(host *pgconn.Config) bool {
+		return asked != nil && host.Host == asked.Host && host.Port == asked.Port
+	})
+	p.visit(context.Background(), others, func(ctx context.Context, conn *pgconn.PgConn) {
 		l, err := readLine(ctx, conn)
 		if err != nil {
 			return
@@ -145,31 +158,20 @@ func (p *Primaries) survey() {
 
 // Visit lends a plain connection to each host that soon answers, all at once. It does nothing if the URL has only one.
 func (p *Primaries) Visit(ctx context.Context, use func(context.Context, *pgconn.PgConn)) {
+	p.visit(ctx, p.hosts, use)
+}
+
+func (p *Primaries) visit(ctx context.Context, hosts []*pgconn.Config, use func(context.Context, *pgconn.PgConn)) {
 	ctx, cancel := context.WithTimeout(ctx, surveyGap)
 	defer cancel()
 	var group sync.WaitGroup
 	defer group.Wait()
-	for _, host := range p.hosts {
+	for _, host := range hosts {
 		group.Go(func() {
-			if conn, err := pgurl.Connect(ctx, host); err == nil {
+			if conn, err := Connect(ctx, &p.visits, Plain("visit", host)); err == nil {
 				defer conn.Close(ctx)
 				use(ctx, conn)
 			}
 		})
 	}
-}
-
-// apart returns a configuration for each host.
-func apart(config *pgconn.Config) (hosts []*pgconn.Config) {
-	first := &pgconn.FallbackConfig{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}
-	for _, f := range append([]*pgconn.FallbackConfig{first}, config.Fallbacks...) {
-		if n := len(hosts); n > 0 && hosts[n-1].Host == f.Host && hosts[n-1].Port == f.Port { // with or without TLS
-			hosts[n-1].Fallbacks = append(hosts[n-1].Fallbacks, f)
-			continue
-		}
-		host := config.Copy()
-		host.Host, host.Port, host.TLSConfig, host.Fallbacks = f.Host, f.Port, f.TLSConfig, nil
-		hosts = append(hosts, host)
-	}
-	return hosts
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -34,8 +33,6 @@ func KeepAliveUnlessPooled(config *pgconn.Config) {
 		calls = append(calls, fmt.Sprintf("pg_catalog.set_config('%s', '%s', false)", name, value))
 	}
 	config.AfterConnect = func(ctx context.Context, c *pgconn.PgConn) error {
-		ctx, cancel := context.WithTimeout(ctx, 16*time.Second) // pgconn limits only the login
-		defer cancel()
 		return c.Exec(ctx, fmt.Sprintf("select %s where pg_catalog.pg_backend_pid() operator(pg_catalog.=) %d",
 			strings.Join(calls, ", "), c.PID())).Close()
 	}

@@ -33,7 +33,7 @@ func LoginRefused(err error) bool {
 // Advice says what to correct, if a connection failed for a reason that waiting does not cure. Otherwise it returns "".
 // The flag is the one that gave the URL.
 func Advice(err error, flag string) string {
-	failure, ok := errors.AsType[*pgconn.ConnectError](err)
+	failure, ok := failureOf(err)
 	if !ok {
 		return ""
 	}

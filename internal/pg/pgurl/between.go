@@ -1,6 +1,7 @@
 package pgurl
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -17,7 +18,7 @@ import (
 const UseDirect = "the URL leads to a pooler, such as PgBouncer, or to a proxy that is not transparent: give Postgres's direct address"
 
 // adviseOnPath is the part of Advice about what has answered in the place of Postgres. It may knock at the URL's hosts.
-func adviseOnPath(failure *pgconn.ConnectError) string {
+func adviseOnPath(failure *Failure) string {
 	if refusal, ok := errors.AsType[*pgconn.PgError](failure); ok {
 		// A pooler has one SQLSTATE for all its errors, and some of those pass. Postgres has no such words.
 		if strings.Contains(refusal.Message, "startup parameter") {
@@ -48,7 +49,7 @@ func adviseOnPath(failure *pgconn.ConnectError) string {
 
 // Explain puts plain words before an error of connecting that may pass by itself. It returns any other error as it is.
 func Explain(err error) error {
-	failure, ok := errors.AsType[*pgconn.ConnectError](err)
+	failure, ok := failureOf(err)
 	if !ok || errors.As(err, new(*pgconn.PgError)) {
 		return err
 	}
@@ -61,7 +62,7 @@ func Explain(err error) error {
 		return fmt.Errorf("the host hangs up without an answer, as does a proxy whose server is down: %w", err)
 	case strings.Contains(text, "dial error"):
 		return fmt.Errorf("the host takes no connection at that port: %w", err)
-	case pgconn.Timeout(err):
+	case errors.Is(err, context.DeadlineExceeded), pgconn.Timeout(err):
 		return fmt.Errorf("the host takes connections, and does not answer: %w", err)
 	}
 	return err

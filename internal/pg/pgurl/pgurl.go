@@ -66,7 +66,7 @@ func Clean(text string) (string, error) {
 // "options", and the settings of the role and of the database.
 //
 // Each login reads the password file and the service file again, as libpq does, and writes what it finds into the
-// configuration. So connect with pgx, which copies that, or with Connect.
+// configuration. So connect with pgx or package pghosts, which copy that.
 func Parse(text string) (*pgxpool.Config, error) {
 	url, err := Clean(text)
 	if err != nil {
@@ -89,9 +89,23 @@ func Parse(text string) (*pgxpool.Config, error) {
 	return config, nil
 }
 
-// Connect opens a plain connection with a configuration from Parse, which other goroutines may be using.
-func Connect(ctx context.Context, config *pgconn.Config) (*pgconn.PgConn, error) {
-	return pgconn.ConnectConfig(ctx, config.Copy())
+// Failure says that no host of a configuration has given a connection.
+type Failure struct {
+	Config *pgconn.Config
+	Err    error
+}
+
+func (f *Failure) Error() string { return f.Err.Error() }
+func (f *Failure) Unwrap() error { return f.Err }
+
+// failureOf also takes the error of a connection that the driver has made by itself.
+func failureOf(err error) (*Failure, bool) {
+	if failure, ok := errors.AsType[*Failure](err); ok {
+		return failure, true
+	} else if failure, ok := errors.AsType[*pgconn.ConnectError](err); ok {
+		return &Failure{failure.Config, failure}, true
+	}
+	return nil, false
 }
 
 // lowerNames gives each setting one spelling. Postgres ignores case, so of two spellings it would take whichever came last.

@@ -32,11 +32,10 @@ type Base struct {
 // FindBase takes a copy's version and schema, and a lifetime of Postgres that had that version, or 0. The copy must have passed
 // epochs.CheckCopy. The error is ErrCannotMend unless a slot was lost since, and the marks show what the copy has.
 func FindBase(ctx context.Context, db *pg.DB, epoch string, version, history uint64, synced *row.Schema) (*Base, error) {
-	conn, err := db.Connect(ctx, "control", nil)
-	if err != nil {
-		return nil, err
-	}
-	defer pg.HangUp(conn)
+	return pg.Ask(ctx, db, func(conn *pgx.Conn) (*Base, error) { return findBase(ctx, db, conn, epoch, version, history, synced) })
+}
+
+func findBase(ctx context.Context, db *pg.DB, conn *pgx.Conn, epoch string, version, history uint64, synced *row.Schema) (*Base, error) {
 	e, err := epochs.Check(ctx, db, conn, epoch)
 	if err != nil {
 		return nil, err

@@ -17,6 +17,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/epochs"
+	"github.com/levada-sync/levada/internal/pg/pghosts"
 	"github.com/levada-sync/levada/internal/pg/room"
 	"github.com/levada-sync/levada/internal/pg/schema"
 	"github.com/levada-sync/levada/internal/pg/stream"
@@ -261,7 +262,7 @@ func (c *copier) addWorker(ctx context.Context, snapshot string) error {
 		both := pg.WatchIO(r, w)
 		return pgproto3.NewFrontend(stream.TrimCopy(both), both)
 	}
-	conn, err := pgx.ConnectConfig(ctx, config)
+	conn, err := pghosts.Connect(ctx, c.db.Primaries.Logins, pghosts.Pgx("", config))
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,11 @@ const idleLooks = 10
 // Postgres work: a node that dies or freezes loses it within seconds, and its Copy is still right.
 // A node that waits for its disk has nothing to show in Postgres, so tryDisk is called once a second, and may never return.
 func TryLockCopy(ctx context.Context, db *pg.DB, tryDisk func()) (unlock func(), err error) {
+	var taken bool // all the nodes that wait ask again and again, which must not cost a login each time
+	err = pg.WithConn(ctx, db, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, takenSQL, pg.CopyLock).Scan(&taken) })
+	if err != nil || taken {
+		return nil, cmp.Or(err, ErrCopyBusy)
+	}
 	conn, err := db.Connect(ctx, "copy", pg.Settings{"idle_session_timeout": "10s"})
 	if err != nil {
 		return nil, err
@@ -63,6 +68,9 @@ func outlastsSecond(stop <-chan struct{}) bool {
 		return true
 	}
 }
+
+const takenSQL = `select exists (select from pg_locks where locktype = 'advisory' and (classid::int8 << 32 | objid::int8) = $1
+	and database = (select oid from pg_database where datname = current_database()))`
 
 const scansIdleSQL = `select count(*) > 0 and every(wait_event_type is not distinct from 'Client') from pg_stat_activity
 	where (datname, application_name) = (current_database(), current_setting('application_name'))

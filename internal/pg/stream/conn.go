@@ -14,7 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"github.com/levada-sync/levada/internal/pg/pgurl"
+	"github.com/levada-sync/levada/internal/pg/pghosts"
 )
 
 const (
@@ -103,18 +103,18 @@ func (s *Conn) follow(message []byte) {
 	}
 }
 
-// Connect opens a connection for replication. It reads through what watch makes of the driver's reader and writer.
-func Connect(
-	ctx context.Context, config *pgconn.Config, options Options, watch func(io.Reader, io.Writer) io.Reader,
-) (*Conn, error) {
-	s := &Conn{Options: options, relations: map[uint32]*Relation{}}
-	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
-		s.source = watch(r, w)
-		return pgproto3.NewFrontend(newTrimmer(s, s.trim), w)
+// Kind makes connections for replication. Each reads through what watch makes of the driver's reader and writer.
+func Kind(config *pgconn.Config, options Options, watch func(io.Reader, io.Writer) io.Reader) pghosts.Kind[*Conn] {
+	open := func(ctx context.Context, config *pgconn.Config) (s *Conn, _ *pgconn.PgConn, err error) {
+		s = &Conn{Options: options, relations: map[uint32]*Relation{}}
+		config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
+			s.source = watch(r, w)
+			return pgproto3.NewFrontend(newTrimmer(s, s.trim), w)
+		}
+		s.Postgres, err = pgconn.ConnectConfig(ctx, config)
+		return s, s.Postgres, err
 	}
-	var err error
-	s.Postgres, err = pgurl.Connect(ctx, config)
-	return s, err
+	return pghosts.Kind[*Conn]{Config: config, Open: open}
 }
 
 // Start takes a slot, and begins at its confirmed position.

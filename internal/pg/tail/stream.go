@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/pghosts"
 	"github.com/levada-sync/levada/internal/pg/stream"
 )
 
@@ -34,7 +35,8 @@ func (t *Tail) openStream(ctx context.Context, slot string, text bool) (*stream.
 	t.spills = spillWatch{raised: &t.source.workMem, had: t.source.workMem.Load(), memory: t.memory}
 	session["logical_decoding_work_mem"] = strconv.FormatUint(t.spills.kilobytes(), 10)
 	config := t.db.ConfigureReplication("tailer", session)
-	s, err := stream.Connect(ctx, config, options, func(r io.Reader, w io.Writer) io.Reader { return pg.WatchIO(r, w) })
+	watch := func(r io.Reader, w io.Writer) io.Reader { return pg.WatchIO(r, w) }
+	s, err := pghosts.Connect(ctx, t.db.Primaries.Logins, stream.Kind(config, options, watch))
 	if err != nil {
 		return nil, err
 	}

@@ -4,12 +4,10 @@ package zones
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/row/zone"
@@ -71,10 +69,12 @@ func (s Source) inSession(ask func(ctx context.Context, conn *pgx.Conn, answered
 	defer cancel()
 	silence := time.AfterFunc(pg.SilenceTimeout, cancel)
 	defer silence.Stop()
-	err := pg.WithConn(ctx, s.DB, func(conn *pgx.Conn) error {
-		return ask(ctx, conn, func() { silence.Reset(pg.SilenceTimeout) })
-	})
-	if _, unreachable := errors.AsType[*pgconn.ConnectError](err); err != nil && !unreachable { // an outage is reported anyway
+	conn, err := s.DB.Connect(ctx, "control", nil)
+	if err != nil {
+		return err // an outage is reported anyway
+	}
+	defer pg.HangUp(conn)
+	if err = ask(ctx, conn, func() { silence.Reset(pg.SilenceTimeout) }); err != nil {
 		s.DB.Log.Warn("cannot read the rules of time zones", "error", err)
 	}
 	return err

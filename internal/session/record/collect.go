@@ -52,8 +52,8 @@ func (s *Store) probeUntil(ctx context.Context, done <-chan struct{}, gap time.D
 		case <-ctx.Done():
 			return
 		case <-time.After(rand.N(gap)):
-			_ = s.attempt(ctx, collectTimeout, s.pool.Ping)
-			s.pool.Reset()
+			_ = s.attempt(ctx, "write", collectTimeout, ping)
+			s.logins.Forget()
 		}
 	}
 }
@@ -68,33 +68,33 @@ func (s *Store) collect(ctx context.Context, retention time.Duration, most int64
 			limit += retention / 10
 		}
 		// The next round makes up for a failure.
-		_ = s.attempt(ctx, collectTimeout, func(ctx context.Context) error {
+		_ = s.attempt(ctx, "write", collectTimeout, func(ctx context.Context, conn *pgx.Conn) error {
 			var size int64
-			if err := s.pool.QueryRow(ctx, sizeSQL).Scan(&size); err != nil {
+			if err := conn.QueryRow(ctx, sizeSQL).Scan(&size); err != nil {
 				return err
 			}
 			s.full.Store(size > most)
 			if size > most {
-				return s.empty(ctx, size)
+				return s.empty(ctx, conn, size)
 			} else if size == 0 {
 				return nil
 			}
 			var before *time.Time
-			survey := s.pool.QueryRow(ctx, surveySQL, sampledPages, most*fullPercent/100, most*keptPercent/100, limit)
+			survey := conn.QueryRow(ctx, surveySQL, sampledPages, most*fullPercent/100, most*keptPercent/100, limit)
 			if err := survey.Scan(&before); err != nil || before == nil {
 				return err
 			}
 			expired = time.Now()
-			return s.deleteUpTo(ctx, *before)
+			return s.deleteUpTo(ctx, conn, *before)
 		})
 	}
 }
 
 // empty lets records be written again, unless something such as a dump has locked the table.
-func (s *Store) empty(ctx context.Context, size int64) error {
+func (s *Store) empty(ctx context.Context, conn *pgx.Conn, size int64) error {
 	s.log.Warn("emptying the table of records, which has outgrown records_mib; is a long transaction open there?",
 		"mib", size>>20)
-	err := pgx.BeginFunc(ctx, s.pool, func(tx pgx.Tx) error {
+	err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 		_, err := tx.Exec(ctx, "SET LOCAL lock_timeout = '300ms'; TRUNCATE levada.record")
 		return err
 	})
@@ -102,16 +102,16 @@ func (s *Store) empty(ctx context.Context, size int64) error {
 	return err
 }
 
-func (s *Store) deleteUpTo(ctx context.Context, touched time.Time) error {
+func (s *Store) deleteUpTo(ctx context.Context, conn *pgx.Conn, touched time.Time) error {
 	for deleted := int64(collectBatch); deleted == collectBatch; s.collected.Add(deleted) {
-		tag, err := s.pool.Exec(ctx, collectSQL, touched, collectBatch)
+		tag, err := conn.Exec(ctx, collectSQL, touched, collectBatch)
 		if err != nil {
 			return err
 		}
 		deleted = tag.RowsAffected()
 	}
 	// Autovacuum may come minutes later, and new records need the room now.
-	_, err := s.pool.Exec(ctx, "VACUUM (SKIP_LOCKED, TRUNCATE false) levada.record")
+	_, err := conn.Exec(ctx, "VACUUM (SKIP_LOCKED, TRUNCATE false) levada.record")
 	return err
 }
 

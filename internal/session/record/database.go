@@ -7,24 +7,23 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/levada-sync/levada/internal/pg/pghosts"
 	"github.com/levada-sync/levada/internal/pg/pgurl"
 )
 
-func parseURL(url string) (*pgxpool.Config, error) {
-	settings, err := pgurl.Parse(url)
+func parseURL(url string) (*pgx.ConnConfig, error) {
+	pooled, err := pgurl.Parse(url)
 	if err != nil {
 		return nil, fmt.Errorf("the URL of the record database: %w", err)
 	}
-	settings.ConnConfig.RuntimeParams["application_name"] = "levada-record"
-	settings.ConnConfig.RuntimeParams["search_path"] = "pg_catalog, pg_temp"              // others may put functions in public
-	settings.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary // of several hosts
+	settings := pooled.ConnConfig
+	settings.RuntimeParams["application_name"] = "levada-record"
+	settings.RuntimeParams["search_path"] = "pg_catalog, pg_temp"              // others may put functions in public
+	settings.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary // of several hosts
 	// At a higher level, a write of a record that another node has just written would fail, and not be fenced off.
-	settings.ConnConfig.RuntimeParams["default_transaction_isolation"] = "read committed"
-	pghosts.SkipSilent(&settings.ConnConfig.Config)
-	pghosts.KeepAliveUnlessPooled(&settings.ConnConfig.Config)
+	settings.RuntimeParams["default_transaction_isolation"] = "read committed"
+	pghosts.KeepAliveUnlessPooled(&settings.Config)
 	return settings, nil
 }
 
@@ -33,7 +32,7 @@ func execOnce(ctx context.Context, url, sql string) error {
 	if err != nil {
 		return err
 	}
-	conn, err := pgx.ConnectConfig(ctx, settings.ConnConfig)
+	conn, err := pghosts.Connect(ctx, new(pghosts.Logins), pghosts.Pgx("", settings))
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ func TestKeepalivesAreSetAfterTheLogin(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	conn, err := pgx.ConnectConfig(t.Context(), settings.ConnConfig)
+	conn, err := pgx.ConnectConfig(t.Context(), settings)
 	if err != nil {
 		t.Fatal(err)
 	}

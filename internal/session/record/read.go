@@ -103,7 +103,7 @@ func (f *Fetched) await(ctx context.Context, r *read) {
 func (s *Store) keepConnected(ctx context.Context) {
 	for gap := time.Duration(0); pause(ctx, gap); gap = collectGap {
 		ctx, cancel := context.WithTimeout(ctx, statementTimeout)
-		_ = s.readers.Ping(ctx) // the collector tells of a database that fails
+		_ = s.lend(ctx, "read", ping) // the collector tells of a database that fails
 		cancel()
 	}
 }
@@ -130,8 +130,8 @@ func (s *Store) answer(ctx context.Context, batch []*read) {
 		clients[i] = r.client
 	}
 	values := make(map[string]storedValue, len(batch))
-	_ = s.attempt(ctx, statementTimeout, func(ctx context.Context) error { // after a failure, the records are missing
-		rows, err := s.readers.Query(ctx, readSQL, clients)
+	_ = s.attempt(ctx, "read", statementTimeout, func(ctx context.Context, conn *pgx.Conn) error { // or they are missing
+		rows, err := conn.Query(ctx, readSQL, clients)
 		if err != nil {
 			return err
 		}

@@ -8,14 +8,14 @@ package record
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/internal/pg/pghosts"
 	"github.com/levada-sync/levada/internal/sys/took"
 )
 
@@ -41,12 +41,12 @@ func NextFence(seen Fence, now time.Time) Fence { return max(seen+1, Fence(now.U
 
 // Store is the table of records, and the queues in front of it.
 type Store struct {
-	pool    *pgxpool.Pool // to write and to collect
-	readers *pgxpool.Pool
-	log     *slog.Logger
-	queue   queue
-	reads   chan *read
-	values  []byte // of the batch being written
+	settings *pgx.ConnConfig
+	logins   pghosts.Logins // keeps a connection to write and to collect, and one to read
+	log      *slog.Logger
+	queue    queue
+	reads    chan *read
+	values   []byte // of the batch being written
 
 	mayInstall func(context.Context) error // as in Config
 
@@ -69,17 +69,9 @@ func Open(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	reading := settings.Copy()
-	settings.MaxConns, reading.MaxConns = 2, 1
 	ctx, stop := context.WithCancel(context.Background())
-	pool, err := pgxpool.NewWithConfig(ctx, settings)
-	readers, readersErr := pgxpool.NewWithConfig(ctx, reading)
-	if err := cmp.Or(err, readersErr); err != nil {
-		stop()
-		return nil, fmt.Errorf("the record database: %w", err)
-	}
 	s := &Store{
-		pool: pool, readers: readers, log: cmp.Or(cfg.Log, slog.Default()), stop: stop, mayInstall: cfg.MayInstall,
+		settings: settings, log: cmp.Or(cfg.Log, slog.Default()), stop: stop, mayInstall: cfg.MayInstall,
 		queue:   queue{byClient: map[string]*entry{}, filled: make(chan struct{}, 1)},
 		reads:   make(chan *read, maxWaitingReads),
 		closing: make(chan struct{}), flushed: make(chan struct{}),
@@ -104,9 +96,7 @@ func (s *Store) Close(ctx context.Context) {
 	}
 	s.stop()
 	s.running.Wait()
-	// The driver spends up to 15 s taking leave of a database that does not answer.
-	go s.pool.Close()
-	go s.readers.Close()
+	s.logins.Forget()
 }
 
 // Stats returns the Store's counters.

@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
@@ -88,8 +91,10 @@ func TestAWriteThatWaitsForAnotherSucceedsWhateverTheDefaultIsolation(t *testing
 	}
 	done := make(chan error, 1)
 	go func() {
-		_, err := s.pool.Exec(t.Context(), "update levada.record set touched = now()")
-		done <- err
+		done <- s.lend(t.Context(), "write", func(ctx context.Context, conn *pgx.Conn) error {
+			_, err := conn.Exec(ctx, "update levada.record set touched = now()")
+			return err
+		})
 	}()
 	until(t, "the write waited", func() (waits bool) {
 		err := other.QueryRow(t.Context(),
@@ -298,11 +303,18 @@ func TestALongRecordIsNotKeptWhileItsClientWaits(t *testing.T) {
 
 // A node's first read comes when another node has died, and has no time to connect.
 func TestTheFirstReadFindsAConnectionOpen(t *testing.T) {
-	s := open(t, Config{URL: pgtest.Database(t)})
-	until(t, "the reader had connected", func() bool { return s.readers.Stat().IdleConns() == 1 })
+	url := pgtest.Database(t)
+	s, look := open(t, Config{URL: url}), pgtest.Connect(t, url)
+	const others = "from pg_stat_activity where datname = current_database() and pid <> pg_backend_pid()"
+	var reader, readers []int32
+	until(t, "the reader had connected", func() bool {
+		err := look.QueryRow(t.Context(), "select array_agg(pid) "+others+" and query = '-- ping' and state = 'idle'").Scan(&reader)
+		return err == nil && reader != nil
+	})
 	put(t, s, typical("c", 10), 1)
 	expect(t, s, typical("c", 10), 1)
-	if made := s.readers.Stat().NewConnsCount(); made != 1 {
-		t.Errorf("it connected %d times", made)
+	err := look.QueryRow(t.Context(), "select array_agg(pid) "+others+" and query = $1", readSQL).Scan(&readers)
+	if err != nil || !slices.Equal(reader, readers) {
+		t.Errorf("processes %v had connected, and %v read: %v", reader, readers, err)
 	}
 }

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/levada-sync/levada/internal/pg/pghosts"
 )
 
 // Pages are filled: a record takes a quarter of one, so room for rewriting it in place would triple the table. Values
@@ -37,16 +40,30 @@ const (
 	insufficientPrivilege = "42501"
 )
 
+type statement func(context.Context, *pgx.Conn) error
+
+func ping(ctx context.Context, conn *pgx.Conn) error { return conn.Ping(ctx) }
+
+// lend runs a statement on the connection that is kept for a job.
+func (s *Store) lend(ctx context.Context, job string, run statement) error {
+	kind := pghosts.Pgx(job, s.settings)
+	kind.Lasting = true
+	return pghosts.Lend(ctx, &s.logins, kind, func(conn *pgx.Conn) error { return run(ctx, conn) })
+}
+
 // attempt runs a statement, first making the table if it turns out to be missing, and notes whether the database works.
-func (s *Store) attempt(parent context.Context, timeout time.Duration, statement func(context.Context) error) error {
+func (s *Store) attempt(parent context.Context, job string, timeout time.Duration, run statement) error {
 	ctx, cancel := context.WithTimeout(parent, timeout)
 	defer cancel()
-	err := statement(ctx)
-	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == undefinedTable {
-		if err = s.install(ctx); err == nil {
-			err = statement(ctx)
+	err := s.lend(ctx, job, func(ctx context.Context, conn *pgx.Conn) error {
+		err := run(ctx, conn)
+		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == undefinedTable {
+			if err = s.install(ctx, conn); err == nil {
+				err = run(ctx, conn)
+			}
 		}
-	}
+		return err
+	})
 	if parent.Err() != nil {
 		return err
 	}
@@ -62,12 +79,12 @@ func (s *Store) attempt(parent context.Context, timeout time.Duration, statement
 	return err
 }
 
-func (s *Store) install(ctx context.Context) error {
+func (s *Store) install(ctx context.Context, conn *pgx.Conn) error {
 	if s.mayInstall != nil {
 		if err := s.mayInstall(ctx); err != nil {
 			return err
 		}
 	}
-	_, err := s.pool.Exec(ctx, installSQL)
+	_, err := conn.Exec(ctx, installSQL)
 	return err
 }
