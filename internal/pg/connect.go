@@ -81,7 +81,8 @@ func ExplainConnect(err error) error {
 	return err
 }
 
-// WithConn lends a connection to the app's database, with Levada's settings. Use must leave no setting or lock in it.
+// WithConn lends a connection to the app's database, with Levada's settings. If use leaves a setting or a lock in it,
+// it must close it.
 func WithConn(ctx context.Context, db *DB, use func(*pgx.Conn) error) error {
 	if db.KeepsAsking {
 		return pghosts.Lend(ctx, db.Primaries.Logins, pghosts.Pgx("questions", db.Configure("control", nil)), use)

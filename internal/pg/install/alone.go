@@ -40,6 +40,7 @@ func lockAlone(ctx context.Context, db *pg.DB) (*pgx.Conn, error) {
 	const attempts = 20
 	var others *string
 	for range attempts {
+		db.Primaries.Logins.Forget() // or it would take its own kept connection for another's
 		err = conn.QueryRow(ctx, `select string_agg(distinct coalesce(host(client_addr), 'this machine'), ', ')
 			from pg_stat_activity, pg_sleep(0.1)
 			where datname = current_database() and application_name like 'levada-%' and pid <> pg_backend_pid()`).

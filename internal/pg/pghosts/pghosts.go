@@ -81,7 +81,7 @@ func Connect[C any](ctx context.Context, l *Logins, kind Kind[C]) (conn C, _ err
 	return s.value.(C), nil
 }
 
-// Lend lends a connection, and keeps it for the next caller for as long as Worth says. Use must leave no setting or lock in it.
+// Lend lends a connection, and keeps it for the next caller for as long as Worth says. Use may close it.
 func Lend[C any](ctx context.Context, l *Logins, kind Kind[C], use func(C) error) error {
 	s, err := l.take(ctx, erase(kind))
 	if err != nil {

@@ -90,7 +90,12 @@ func kindAt(t *testing.T, servers ...*server) Kind[*pgconn.PgConn] {
 	if err != nil {
 		t.Fatal(err)
 	}
-	config.DialFunc = func(ctx context.Context, _, address string) (net.Conn, error) { return at[address].dial(ctx) }
+	config.DialFunc = func(ctx context.Context, _, address string) (net.Conn, error) {
+		if at[address] == nil { // the driver would cancel a query, at the address of a pipe
+			return nil, net.ErrClosed
+		}
+		return at[address].dial(ctx)
+	}
 	return Plain("test", config)
 }
 

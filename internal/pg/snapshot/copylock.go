@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -21,21 +20,36 @@ const idleLooks = 10
 // Postgres work: a node that dies or freezes loses it within seconds, and its Copy is still right.
 // A node that waits for its disk has nothing to show in Postgres, so tryDisk is called once a second, and may never return.
 func TryLockCopy(ctx context.Context, db *pg.DB, tryDisk func()) (unlock func(), err error) {
-	var taken bool // all the nodes that wait ask again and again, which must not cost a login each time
-	err = pg.WithConn(ctx, db, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, takenSQL, pg.CopyLock).Scan(&taken) })
-	if err != nil || taken {
-		return nil, cmp.Or(err, ErrCopyBusy)
-	}
-	conn, err := db.Connect(ctx, "copy", pg.Settings{"idle_session_timeout": "10s"})
-	if err != nil {
+	stop, stopped, locked := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	go func() {
+		defer close(stopped)
+		// All the nodes that wait try again and again, which must not cost a login each time.
+		err := pg.WithConn(ctx, db, func(conn *pgx.Conn) error {
+			if err := conn.QueryRow(ctx, lockSQL, pg.CopyLock).Scan(nil, nil); errors.Is(err, pgx.ErrNoRows) {
+				return ErrCopyBusy
+			} else if err != nil {
+				return err
+			}
+			defer pg.UnlockAll(conn)
+			locked <- nil
+			holdLock(db, conn, tryDisk, stop)
+			return nil
+		})
+		if err != nil {
+			locked <- err
+		}
+	}()
+	if err := <-locked; err != nil {
 		return nil, err
 	}
-	var locked bool
-	if err := conn.QueryRow(ctx, "select pg_try_advisory_lock($1)", pg.CopyLock).Scan(&locked); !locked {
-		pg.HangUp(conn)
-		return nil, cmp.Or(err, ErrCopyBusy)
-	}
-	stop, stopped := make(chan struct{}), make(chan struct{})
+	return sync.OnceFunc(func() { close(stop); <-stopped }), nil
+}
+
+// lockSQL gives no row, and changes nothing, if the lock is taken.
+const lockSQL = `select set_config('application_name', 'levada-copy', false), set_config('idle_session_timeout', '10s', false)
+	where pg_try_advisory_lock($1)`
+
+func holdLock(db *pg.DB, conn *pgx.Conn, tryDisk func(), stop <-chan struct{}) {
 	var unanswered atomic.Int64 // the looks since tryDisk last returned
 	go func() {
 		for outlastsSecond(stop) {
@@ -43,21 +57,16 @@ func TryLockCopy(ctx context.Context, db *pg.DB, tryDisk func()) (unlock func(),
 			unanswered.Store(0)
 		}
 	}()
-	go func() {
-		defer close(stopped)
-		defer pg.UnlockAll(conn)
-		for idle, aside := 0, false; outlastsSecond(stop); {
-			if idle++; !isTrue(conn, scansIdleSQL) { // which also keeps the session alive
-				idle = 0
-			}
-			diskHangs := unanswered.Add(1) > idleLooks
-			if (idle >= idleLooks || diskHangs) && !aside && isTrue(conn, stepAsideSQL, pg.SlowCopyLock, pg.CopyLock) {
-				aside = true
-				db.Log.Info("this node is slow to take Postgres's rows, so another node may read them too", "disk_hangs", diskHangs)
-			}
+	for idle, aside := 0, false; outlastsSecond(stop); {
+		if idle++; !isTrue(conn, scansIdleSQL) { // which also keeps the session alive
+			idle = 0
 		}
-	}()
-	return sync.OnceFunc(func() { close(stop); <-stopped }), nil
+		diskHangs := unanswered.Add(1) > idleLooks
+		if (idle >= idleLooks || diskHangs) && !aside && isTrue(conn, stepAsideSQL, pg.SlowCopyLock, pg.CopyLock) {
+			aside = true
+			db.Log.Info("this node is slow to take Postgres's rows, so another node may read them too", "disk_hangs", diskHangs)
+		}
+	}
 }
 
 func outlastsSecond(stop <-chan struct{}) bool {
@@ -68,9 +77,6 @@ func outlastsSecond(stop <-chan struct{}) bool {
 		return true
 	}
 }
-
-const takenSQL = `select exists (select from pg_locks where locktype = 'advisory' and (classid::int8 << 32 | objid::int8) = $1
-	and database = (select oid from pg_database where datname = current_database()))`
 
 const scansIdleSQL = `select count(*) > 0 and every(wait_event_type is not distinct from 'Client') from pg_stat_activity
 	where (datname, application_name) = (current_database(), current_setting('application_name'))

@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/levada-sync/levada/internal/pg"
 )
 
@@ -39,14 +41,12 @@ func Survey(ctx context.Context, db *pg.DB, span Span, heaps map[uint32]*Heap) e
 	s := survey{heaps: heaps, firstXID: span.FirstXID, room: mostKeyBytes}
 	var r reader
 	var usual bool
-	conn, err := db.Connect(ctx, "control", nil)
+	err := pg.WithConn(ctx, db, func(conn *pgx.Conn) error {
+		r.magic = pageMagic[pg.MajorVersion(conn)]
+		return conn.QueryRow(ctx, `select oid, pg_size_bytes(current_setting('wal_segment_size')), current_setting('wal_block_size')::int = $1
+			from pg_database where datname = current_database()`, pageBytes).Scan(&s.database, &r.segmentBytes, &usual)
+	})
 	if err != nil {
-		return err
-	}
-	err = conn.QueryRow(ctx, `select oid, pg_size_bytes(current_setting('wal_segment_size')), current_setting('wal_block_size')::int = $1
-		from pg_database where datname = current_database()`, pageBytes).Scan(&s.database, &r.segmentBytes, &usual)
-	r.magic = pageMagic[pg.MajorVersion(conn)]
-	if pg.HangUp(conn); err != nil {
 		return err
 	} else if !usual || r.magic == 0 {
 		return errFormat
