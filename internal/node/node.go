@@ -274,7 +274,6 @@ func (n *Node) openStores() (err error) {
 		Reached:    func() (_, _ uint64) { return n.follower.History().ID, n.engine.State().Version },
 		History:    func() uint64 { return n.follower.History().ID },
 		Ledger:     func() uint32 { return n.follower.History().Ledger },
-		Behind:     n.follower.Behind,
 	})
 	if err != nil {
 		return err

@@ -16,7 +16,7 @@ import (
 const (
 	firstReach = 8
 	mostReach  = 64
-	// batchTime is how long a batch should keep its connection and its locks.
+	// batchTime is how long a batch should keep its connection and its locks, unless Postgres is slow.
 	batchTime = 50 * time.Millisecond
 
 	mostBatchBytes = 128 << 10 // by size, which also bounds the operations, and keeps their ids within one write's limit
@@ -72,8 +72,8 @@ type stride struct {
 
 // note keeps a client out of groups after a slow transaction, whether it had company or not. So whoever is slow stays out, and
 // is charged for its own time, and whoever only had company that overran spends a small part of its time on that.
-func (s *stride) note(took time.Duration) {
-	if took > batchTime {
+func (s *stride) note(took, deadline time.Duration) {
+	if took > deadline {
 		s.stayAlone(min(heavyFactor*took, aloneTime))
 	}
 }
@@ -125,7 +125,7 @@ func (w *Writer) together(ctx context.Context, b *batch, s *stride) (saved int) 
 		s.reach = max(s.reach/4, 1)
 		return 0
 	}
-	s.reach = max(min(2*s.reach, mostReach, float64(saved)*float64(batchTime)/float64(worked)), 1)
+	s.reach = max(min(2*s.reach, mostReach, float64(saved)*float64(w.sharing.deadline())/float64(worked)), 1)
 	w.succeeded.note(began)
 	w.saved.Add(int64(saved))
 	return saved
@@ -153,7 +153,7 @@ func (w *Writer) saveTogether(ctx context.Context, b *batch, policy *sqlgen.Poli
 	if b.mayShare() && time.Now().After(s.aloneUntil) && w.logQuotas.charge(b.ticket.Owner, 0) <= 0 {
 		part, slow := w.sharing.share(member{batch: b, ctx: ctx}, policy, s, w.saveGroup)
 		blamed := time.Now().Before(s.aloneUntil)
-		if s.note(slow); part > 0 || blamed {
+		if s.note(slow, w.sharing.deadline()); part > 0 || blamed {
 			return part
 		}
 	}
@@ -169,7 +169,7 @@ func (w *Writer) saveTogether(ctx context.Context, b *batch, policy *sqlgen.Poli
 			statements: runnable(statements...), schema: policy.Of, user: b.writes[0].user(), hopeful: true,
 		})
 		if r.err == nil {
-			s.note(r.took)
+			s.note(r.took, w.sharing.deadline())
 			return r.took
 		} else if !noteActive(policy, statements, r) {
 			break

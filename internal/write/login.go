@@ -63,6 +63,8 @@ func (p *pool) connect(ctx context.Context, history uint64) (*conn, error) {
 	} else if s.conn != nil {
 		s.close()
 	}
+	p.opening.Add(1)
+	defer p.opening.Add(-1)
 	c, err := p.logIn(ctx)
 	if err != nil || c.isIn(history) {
 		return c, err

@@ -78,7 +78,7 @@ type result struct {
 	trespassed []int // the statements whose verdict was sqlgen.VerdictTrespassed
 }
 
-// pool lends connections first come, first served. A socket has one write in it at a time, so sockets take turns.
+// pool lends connections to the oldest batch first. A socket has one batch in it at a time, so sockets take turns.
 // Long attempts count as patient ones.
 type pool struct {
 	logins     *pghosts.Logins
@@ -90,6 +90,7 @@ type pool struct {
 	sizing     semaphore // lets one goroutine at a time ask Postgres for the size
 	watchdog   *watchdog
 	roundTrips atomic.Int64
+	opening    atomic.Int64          // attempts that wait for a login
 	replaced   atomic.Int64          // connections that had gone silent
 	outage     atomic.Pointer[error] // why the latest attempt got no connection; nil if it got one
 
@@ -136,16 +137,17 @@ func newPool(url string, size int) (*pool, error) {
 	pghosts.KeepAlive(config, false)
 	maps.Copy(config.RuntimeParams, sessionSettings)
 	p := &pool{logins: logins, config: config, timeout: attemptTimeout, sizing: make(semaphore, 1)}
-	if size > 0 {
+	p.history = func() uint64 { return 0 }
+	if p.watchdog = newWatchdog(p); size > 0 {
 		p.setSize(size)
 	}
-	p.history = func() uint64 { return 0 }
-	p.watchdog = newWatchdog(p)
 	return p, nil
 }
 
 func (p *pool) setSize(size int) {
-	p.places = newPlaces(size)
+	if p.places = newPlaces(size); p.watchdog.running.Load() {
+		p.all.setLimit(min(size, leastWidth))
+	}
 	p.sized.Store(true)
 }
 
@@ -271,6 +273,12 @@ func (p *pool) takeIdle() (c *conn) {
 		c, p.idle = p.idle[last], p.idle[:last]
 	}
 	return c
+}
+
+func (p *pool) idleCount() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.idle)
 }
 
 // ready returns c if that is fit for a schema, and otherwise a new connection.

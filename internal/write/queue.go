@@ -280,10 +280,11 @@ func (q *Queue) drop(n int) {
 
 // settleAll settles one by one the writes that are not saved together.
 func (q *Queue) settleAll(ctx context.Context, b *batch) *protocol.Error {
-	leave := q.outwaitOutage(ctx, b)
+	ctx = waitingSince(ctx, time.Now())
+	q.outwaitOutage(ctx, b)
 	history := q.writer.pool.history()
 	saved := q.writer.together(ctx, b, &q.stride)
-	if leave(); saved > 0 {
+	if saved > 0 {
 		q.finish(b.writes[saved-1].write.ID, history)
 	}
 	for i, p := range b.writes {
@@ -295,6 +296,7 @@ func (q *Queue) settleAll(ctx context.Context, b *batch) *protocol.Error {
 		} else if refusal := q.settle(ctx, p); refusal != nil {
 			return refusal
 		}
+		ctx = waitingSince(ctx, time.Now()) // it has had its turn
 	}
 	return nil
 }

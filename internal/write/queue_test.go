@@ -164,6 +164,11 @@ func TestBackendNeedsOnlyTheDocumentedGrants(t *testing.T) {
 	f.exec("RESET ROLE; DROP OWNED BY backend; DROP ROLE backend")
 }
 
+func (p *pool) running() int {
+	_, taken, _ := p.all.counts()
+	return taken
+}
+
 // Long writes and those that have failed before share half of the pool, and a user can make either kind at will.
 func TestAUserWithManySocketsLeavesRoomForOthersLongAndRetriedWrites(t *testing.T) {
 	f := newFixture(t)
@@ -179,12 +184,12 @@ func TestAUserWithManySocketsLeavesRoomForOthersLongAndRetriedWrites(t *testing.
 	for i := range 10 * writesForUser {
 		greedy.Go(func() { p.run(t.Context(), attempt{user: "greedy", statements: long, patient: i%2 == 0}) })
 	}
-	f.until("the greedy user's writes are running", func() bool { return len(p.all) >= writesForUser })
+	f.until("the greedy user's writes are running", func() bool { return p.running() >= writesForUser })
 	const count = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'advisory' AND datname = current_database()"
 	for seen := ""; seen != fmt.Sprint(writesForUser); {
 		r := p.run(t.Context(), attempt{user: "modest", statements: []statement{{sql: count}}, patient: true})
-		if seen = r.verdict; r.err != nil || len(seen) > 1 || seen > fmt.Sprint(writesForUser) || len(p.all) > writesForUser {
-			t.Errorf("%d of one user's writes ran at once: %v", len(p.all), r.err)
+		if seen = r.verdict; r.err != nil || len(seen) > 1 || seen > fmt.Sprint(writesForUser) || p.running() > writesForUser {
+			t.Errorf("%d of one user's writes ran at once: %v", p.running(), r.err)
 			break
 		}
 	}

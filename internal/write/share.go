@@ -24,9 +24,10 @@ const (
 	mostSharers     = 32
 	mostSharedBytes = 4 << 10 // of one batch, by size
 	// aloneTime is for how long a client whose batch has failed stays out of groups, since it would fail all their members.
-	aloneTime = 10 * time.Second
-	// mostExpelled bounds how often a group runs again.
-	mostExpelled = 3
+	aloneTime  = 10 * time.Second
+	mostReruns = 4 // of a group
+	// mostStretch bounds how much longer than batchTime a group may last while Postgres is slow for everybody.
+	mostStretch = 16
 	// fewSharers is the size below which the connections of groups would do less than all of them do with single writes.
 	fewSharers = 4
 	// sharers takes the turns of all groups as one user, so they have a few connections however many clients write.
@@ -47,6 +48,7 @@ type sharing struct {
 	lastBegan time.Time
 	lastAlone string        // the client that had the last to itself, or ""
 	usualTime time.Duration // of those that were saved
+	extraTime time.Duration // beyond batchTime, that they need lately whoever their members are
 }
 
 type group struct {
@@ -60,10 +62,12 @@ type group struct {
 
 	// These are set before done is closed.
 	took     time.Duration // if it was saved
-	overran  time.Duration // if it gave up at its deadline
-	culprit  *batch        // in one of whose writes it has failed, if that is known
-	rejected bool          // the culprit would have failed alone too, and did not just wait for a lock
-	expelled []*batch      // the culprits of its earlier attempts, which are no members any more
+	overran  time.Duration // if it gave up at its deadline, the last time
+	overruns int
+	culprit  *batch   // in one of whose writes it has failed, if that is known
+	rejected bool     // the culprit would have failed alone too, and did not just wait for a lock or run out of time
+	again    bool     // the others may well pass without the culprit, if there is one
+	expelled []*batch // the culprits of its earlier attempts, which are no members any more
 }
 
 type member struct {
@@ -96,18 +100,26 @@ func (s *sharing) share(m member, policy *sqlgen.Policy, own *stride, run func(c
 	return g.took/time.Duration(len(g.members)) + 1, 0 // it kept its deadline in Postgres, and the rest may be the node's own lateness
 }
 
-// lead runs a group, and runs it again without each member that is rejected. If the others went alone, a few such writes would
-// leave a busy node with more transactions than its connections can take, and groups would hardly have a turn again.
+// lead runs a group, and runs it again without each member in whose write it has failed. If the others went alone, a Postgres
+// that is slow, or a few writes that fail, would leave a busy node with more transactions than its connections can take.
 func (s *sharing) lead(ctx context.Context, g *group, run func(context.Context, *group) bool) {
 	defer close(g.done)
-	for {
+	for runs := 0; ; runs++ {
 		passed := run(ctx, g)
-		s.learn(passed, g.rejected)
-		if g.close(); !g.rejected || len(g.members) == 1 || len(g.expelled) == mostExpelled {
+		s.learn(passed, g.rejected || g.overran > 0)
+		if g.close(); !g.rejected && !g.again || len(g.members) == 1 || runs == mostReruns {
 			return
 		}
-		g.members = slices.DeleteFunc(g.members, func(m member) bool { return m.batch == g.culprit })
-		ctx, g.expelled, g.culprit, g.rejected = g.members[0].ctx, append(g.expelled, g.culprit), nil, false
+		if g.culprit != nil {
+			g.members = slices.DeleteFunc(g.members, func(m member) bool { return m.batch == g.culprit })
+			g.expelled = append(g.expelled, g.culprit)
+		}
+		if since, ok := ctx.Value(sinceKey{}).(time.Time); ok {
+			ctx = waitingSince(g.members[0].ctx, since)
+		} else {
+			ctx = g.members[0].ctx
+		}
+		g.culprit, g.rejected, g.again, g.overran = nil, false, false, 0
 	}
 }
 
@@ -152,11 +164,32 @@ func (s *sharing) noteTime(took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.usualTime += (min(took, longestGathering) - s.usualTime) / memory
+	if took < (batchTime+s.extraTime)/4 {
+		s.extraTime -= s.extraTime / memory
+	}
+}
+
+// deadline is how long a transaction may last that others wait for.
+func (s *sharing) deadline() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return batchTime + s.extraTime
+}
+
+// noteOverrun follows a group that had some time. One overrun may be a slow member's, and the group runs again without that.
+// A second shows that it is Postgres which is slow, so all groups get longer.
+func (s *sharing) noteOverrun(g *group, had time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if g.overruns++; g.overruns > 1 {
+		s.extraTime = max(s.extraTime, min(2*had, mostStretch*batchTime)-batchTime)
+	}
 }
 
 // saveGroup runs a group of row operations.
 func (w *Writer) saveGroup(ctx context.Context, g *group) bool {
 	var statements []sqlgen.Statement
+	var deadline time.Duration
 	w.sharing.gather(ctx, g)
 	r := w.pool.run(ctx, attempt{user: sharers, hopeful: true, schema: g.policy.Of, admit: func(a *attempt) error {
 		w.sharing.begin(g)
@@ -165,8 +198,8 @@ func (w *Writer) saveGroup(ctx context.Context, g *group) bool {
 			writes = append(writes, m.compilable()...)
 		}
 		how := sqlgen.Manner{Hopeful: true, Shared: true}
-		if len(g.members) > 1 {
-			how.Deadline = cmp.Or(w.config.sharedFor, batchTime)
+		if deadline = w.sharing.deadline(); len(g.members) > 1 {
+			how.Deadline = max(w.config.sharedFor, deadline)
 		}
 		statements, _ = g.policy.Compile(opening(ledger.ClaimAll(g.tickets())), how, writes...)
 		if a.statements = runnable(statements...); statements == nil || g.hasLostMember() {
@@ -181,13 +214,17 @@ func (w *Writer) saveGroup(ctx context.Context, g *group) bool {
 		w.sharing.noteTime(r.took)
 	case g.rejected:
 		return false
-	case timedOut(r.err) && len(g.members) > 1: // the statement that ran out of time need not be the slow one
-		g.overran = max(r.took, batchTime+1)
+	case r.failed < 0 && r.err != errUnfit: // there was no connection, which is nobody's fault
+	case timedOut(r.err) && len(g.members) > 1: // the statement that ran out of time is only the likeliest to be the slow one
+		if g.overran, g.again = max(r.took, deadline+1), true; r.failed < len(statements) {
+			g.blame(statements[r.failed].Write)
+		}
+		w.sharing.noteOverrun(g, deadline)
 		return false
 	case noteActive(g.policy, statements, r):
 	case len(statements) > r.failed && r.failed > 0 && statements[r.failed].Write > 0:
 		g.blame(statements[r.failed].Write)
-		g.rejected = !lockedOut(r.err)
+		g.rejected, g.again = !lockedOut(r.err), true
 		return false
 	default:
 		if g.close(); len(g.members) == 1 {
@@ -262,14 +299,14 @@ func (s *sharing) closeOpen() {
 	}
 }
 
-// learn halves the groups after a failure that their size may have caused. Rejections only keep them so small that half pass.
-func (s *sharing) learn(passed, rejected bool) {
+// learn halves the groups after a failure that their size may have caused. Single members' only keep them so small that half pass.
+func (s *sharing) learn(passed, byMember bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
 	case passed:
 		s.cut = max(s.cut-1, 0)
-	case rejected:
+	case byMember:
 		s.cut = min(s.cut+1, mostSharers-1)
 	default:
 		s.cut += (mostSharers - s.cut) / 2

@@ -19,33 +19,42 @@ const (
 // and with the attempts of heavy users three quarters. So neither stuck writes nor floods can keep out the others. A user has
 // only a few attempts of either kind running or waiting for a place, however many sockets it has. Any goroutine may use it.
 type places struct {
-	all, demanding, patient semaphore
-	lingering               semaphore // for those of the patient attempts that wait long for a lock
-	users, patientUsers     turns
-	kept                    debts
-	groups                  int // that may run or wait at once
+	size                int
+	all                 *line
+	demanding, patient  semaphore
+	lingering           semaphore // for those of the patient attempts that wait long for a lock
+	users, patientUsers turns
+	kept                debts
+	groups              int // that may run or wait at once
 }
 
 func newPlaces(size int) *places {
 	return &places{
-		all: make(semaphore, size), demanding: make(semaphore, max(size*3/4, (size+1)/2)), patient: make(semaphore, (size+1)/2),
+		size: size, all: newLine(size), demanding: make(semaphore, max(size*3/4, (size+1)/2)), patient: make(semaphore, (size+1)/2),
 		lingering: make(semaphore, (size+7)/8), groups: writesForUser,
 	}
 }
 
+// lender is a semaphore or a line.
+type lender interface {
+	acquire(context.Context) error
+	release()
+}
+
 // take waits for a place while the context lasts, and returns the function that gives it back.
 func (p *places) take(ctx context.Context, user string, patient bool) (leave func(), err error) {
-	users, shared := &p.users, []semaphore{p.all}
+	users, shared := &p.users, []lender{p.all}
 	if patient {
-		users, shared = &p.patientUsers, []semaphore{p.patient, p.demanding, p.all}
+		users, shared = &p.patientUsers, []lender{p.patient, p.demanding, p.all}
+		ctx = waitingSince(ctx, time.Now()) // or writes that are stuck would always be first
 	} else if user != sharers && p.kept.add(user, 0, heavyBurst) > heavyBurst {
-		shared = []semaphore{p.demanding, p.all}
+		shared = []lender{p.demanding, p.all}
 	}
 	most := writesForUser
 	if user == sharers {
 		most = p.groups
 	}
-	needed, taken := append([]semaphore{users.enter(user, most)}, shared...), 0
+	needed, taken := append([]lender{users.enter(user, most)}, shared...), 0
 	release := func() {
 		for _, s := range needed[:taken] {
 			s.release()

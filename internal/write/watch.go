@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -50,7 +51,9 @@ type watchdog struct {
 	conn      *conn         // nil while it has none; only run may use it
 	connected time.Time     // when conn was made; likewise
 	history   uint64        // the node's when conn was last used; likewise
-	timedOut  bool          // the last question did; likewise
+	sawLine   bool          // attempts have waited since the width was last found enough; likewise
+	running   atomic.Bool
+	timedOut  bool // the last question did; likewise
 
 	mu       sync.Mutex
 	answered time.Time
@@ -169,8 +172,11 @@ func (w *Writer) Trouble() Trouble {
 
 func (d *watchdog) run(ctx context.Context) {
 	defer d.disconnect()
+	d.running.Store(true)
+	d.adjustWidth(ctx)
 	d.probe(ctx)
 	var soon <-chan time.Time
+	widen := time.NewTimer(0)
 	for ticks := time.Tick(probeGap); ; {
 		select {
 		case <-ctx.Done():
@@ -178,6 +184,13 @@ func (d *watchdog) run(ctx context.Context) {
 		case <-ticks:
 			d.probe(ctx)
 			d.lookAtRequests(ctx)
+		case <-d.lineForms():
+			d.sawLine = true
+			widen.Reset(widenGap) // most lines are gone by then
+			continue
+		case <-widen.C:
+			widen.Reset(d.adjustWidth(ctx))
+			continue
 		case <-d.wake:
 		case <-soon:
 		}

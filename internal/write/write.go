@@ -56,8 +56,6 @@ type Config struct {
 	History func() uint64
 	// Ledger, if set, returns the ledger that the node follows, as seal.LedgerSQL names it, or 0. Writes go to no other.
 	Ledger func() uint32
-	// Behind, if set, returns the age of the node's latest commit.
-	Behind func() time.Duration
 
 	SafeWrites SafeWrites
 
@@ -90,7 +88,7 @@ type Writer struct {
 
 	issues    issueClock
 	history   historyGuard
-	backlog   backlog
+	backlog   semaphore // at which batches wait for an outage to end
 	logQuotas logQuotas
 	paced     atomic.Int64 // writes that waited for ledgerRates
 
@@ -107,7 +105,7 @@ func New(config Config) (*Writer, error) {
 }
 
 func newWriter(config Config, pool *pool) *Writer {
-	w := &Writer{config: config, log: cmp.Or(config.Log, slog.Default()), pool: pool, backlog: newBacklog(pool, config.Behind)}
+	w := &Writer{config: config, log: cmp.Or(config.Log, slog.Default()), pool: pool, backlog: make(semaphore, 1)}
 	w.history = historyGuard{pool: pool, ledgerOID: config.Ledger, reached: config.Reached}
 	w.Failures = unsaved.New(w.log)
 	w.issues.tried, w.issues.doubted = make(chan struct{}), make(chan struct{}, 1)

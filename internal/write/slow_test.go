@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package write
 
 import (
@@ -20,7 +18,7 @@ func TestASlowPostgresIsNotGivenMoreAndSmallerTransactions(t *testing.T) {
 	const backends = "SELECT string_agg(pid::text, ' ') FROM pg_stat_activity WHERE datname = current_database() " +
 		"AND application_name = '" + sqlgen.ApplicationName + "'"
 	f := newFixture(t)
-	w := f.node(Config{sharedFor: batchTime})
+	w := f.running(Config{sharedFor: batchTime})
 	submit := func(n int) {
 		q, _ := f.open(w, fmt.Sprint("c", n))
 		insert := fmt.Sprintf(`{"insert": "event", "row": {"id": %d}}`, n)
