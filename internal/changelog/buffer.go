@@ -7,9 +7,11 @@ import (
 	"sort"
 	"sync"
 	"time"
+
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
-// The bounds of a tailer's memory. Past maxUnstored it stops reading the slot until the stream takes batches again.
+// The bounds of a tailer's memory, if it has ample. Past maxUnstored it stops reading the slot until the stream takes batches again.
 const (
 	maxUnstored = 128 << 20
 	maxRecent   = 32 << 20
@@ -66,7 +68,7 @@ func (w *sendBuffer) add(b batch, now time.Time) {
 	w.total += int64(len(b.encoded))
 	w.batches = append(w.batches, keptBatch{b, now, w.total})
 	for first := &w.batches[0]; first.end <= w.stored; first = &w.batches[0] {
-		if w.stored-first.end < maxRecent && now.Sub(first.added) < recentAge {
+		if w.stored-first.end < int64(mapped.Fit(maxRecent)) && now.Sub(first.added) < recentAge {
 			break
 		}
 		*first, w.batches = keptBatch{}, w.batches[1:]
@@ -80,7 +82,7 @@ func (w *sendBuffer) add(b batch, now time.Time) {
 func (w *sendBuffer) waitForRoom(ctx context.Context) error {
 	for {
 		w.mu.Lock()
-		full := w.total-w.stored > maxUnstored
+		full := w.total-w.stored > int64(mapped.Fit(maxUnstored))
 		w.mu.Unlock()
 		if !full {
 			return nil

@@ -196,7 +196,7 @@ func (s *durableStream) create(ctx context.Context, config jetstream.StreamConfi
 		return 0, err // another tailer may just have taken the room, for this very stream
 	}
 	return 0, unfit("JetStream refuses a stream of %d MiB, copies: %d (%s): lower --log-mib, or raise the limits of the "+
-		"server (max_file_store) or of the account", config.MaxBytes>>20, max(config.Replicas, 1), refusal.Description)
+		"server (max_file_store) or of the account", s.diskBytes>>20, max(config.Replicas, 1), refusal.Description)
 }
 
 // TryStream makes a stream as the first tailer would, under another name, and deletes it.

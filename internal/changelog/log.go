@@ -103,7 +103,7 @@ func Connect(config Config) (*Log, error) {
 	}
 	l.stream = &durableStream{
 		fetch: l.fetch, logger: l.logger, wantedReplicas: config.Replicas,
-		maxBytes: cmp.Or(config.MaxBytes, defaultMaxBytes), maxAge: cmp.Or(config.MaxAge, defaultMaxAge),
+		diskBytes: cmp.Or(config.MaxBytes, defaultMaxBytes), maxAge: cmp.Or(config.MaxAge, defaultMaxAge),
 	}
 	l.stream.existed.Store(config.Server != nil) // this process mends its own server
 	if l.stream.jetStream, err = jetstream.New(l.general); err != nil {

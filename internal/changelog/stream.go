@@ -32,13 +32,16 @@ type durableStream struct {
 	fetch     func(ctx context.Context, subject string, request []byte) (*nats.Msg, error) // from any server
 	logger    *slog.Logger
 
-	maxBytes       int64
+	diskBytes      int64 // that each server may take
 	maxAge         time.Duration
 	wantedReplicas int // 0 for the default
 
 	// existed says that this process has seen the stream. Only until then does a refusal to make it end the process.
 	existed atomic.Bool
 }
+
+// maxBytes is the stream's bound. JetStream frees only whole files of up to 8 MiB, and has Raft's log beside them.
+func (s *durableStream) maxBytes() int64 { return s.diskBytes - min(s.diskBytes/2, 48<<20) }
 
 // ErrWrongLog means that the log belongs to another database.
 var ErrWrongLog = errors.New("this log carries the changes of another database: " +
@@ -108,13 +111,13 @@ func (s *durableStream) ensure(ctx context.Context, database string) error {
 // setRetention leaves the stream as it is if JetStream refuses, since a stream that stores nothing fills Postgres's disk.
 func (s *durableStream) setRetention(ctx context.Context, database string) error {
 	config, err := s.config(ctx, database)
-	if err != nil || config.MaxBytes == s.maxBytes && config.MaxAge == s.maxAge {
+	if err != nil || config.MaxBytes == s.maxBytes() && config.MaxAge == s.maxAge {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, streamTimeout)
 	defer cancel()
 	had := config.MaxBytes
-	config.MaxBytes, config.MaxAge, config.Duplicates = s.maxBytes, s.maxAge, 0
+	config.MaxBytes, config.MaxAge, config.Duplicates = s.maxBytes(), s.maxAge, 0
 	_, err = s.jetStream.UpdateStream(ctx, config)
 	if refusal, ok := errors.AsType[*jetstream.APIError](err); ok && refusal.Code != 503 {
 		s.logger.Warn("JetStream refuses --log-mib, so the stream keeps its size", "mib", had>>20, "error", err)
@@ -132,7 +135,7 @@ func (s *durableStream) newConfig(database string, replicas int, placement *jets
 	return jetstream.StreamConfig{
 		Name: streamName, Subjects: []string{storedSubject + "*"}, Metadata: map[string]string{databaseKey: database},
 		Storage: jetstream.FileStorage, Replicas: replicas, Placement: placement, AllowDirect: true,
-		MaxBytes: s.maxBytes, MaxAge: s.maxAge,
+		MaxBytes: s.maxBytes(), MaxAge: s.maxAge,
 	}
 }
 

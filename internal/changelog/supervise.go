@@ -1,14 +1,18 @@
 package changelog
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/nats-io/nats-server/v2/server"
@@ -55,7 +59,7 @@ func (s *Server) supervise(ctx context.Context) {
 			if err := s.nats.Load().ShutdownJetStream(); err != nil {
 				s.config.Logger.Warn("JetStream did not stop", "error", err)
 			}
-			if s.restart(ctx, func() bool { return hasRoom(s.config.Dir) }, false) {
+			if s.restart(ctx, s.findRoom, false) {
 				s.config.Logger.Info("the log's server runs again")
 			}
 			failed = false
@@ -122,6 +126,47 @@ func (s *Server) start() error {
 
 func (s *Server) empty() error {
 	return os.RemoveAll(filepath.Join(s.config.Dir, server.JetStreamStoreDir))
+}
+
+// findRoom reports whether the disk has room, if need be after the log has given up its older half. Nothing else would free a
+// disk that the log has filled, since JetStream trims only while it runs. JetStream must be off.
+func (s *Server) findRoom() bool {
+	if hasRoom(s.config.Dir) {
+		return true
+	}
+	if freed := dropOldest(s.config.Dir); freed > 0 {
+		s.config.Logger.Warn("the log has dropped its oldest batches to make room: lower --log-mib, or give it a larger disk",
+			"mib", freed>>20)
+	}
+	return hasRoom(s.config.Dir)
+}
+
+// dropOldest deletes the older half of the stream's files, or more if that is needed to go on. It leaves a stream that is too
+// small to make room, and always the last file, which has the sequence.
+func dropOldest(dir string) (freed int64) {
+	type block struct {
+		path         string
+		number, size int64
+	}
+	var blocks []block
+	var total int64
+	paths, _ := fs.Glob(os.DirFS(dir), server.JetStreamStoreDir+"/*/streams/"+streamName+"/msgs/*.blk")
+	for _, path := range paths {
+		number, _ := strconv.ParseInt(strings.TrimSuffix(filepath.Base(path), ".blk"), 10, 64)
+		if info, err := os.Stat(filepath.Join(dir, path)); err == nil {
+			blocks, total = append(blocks, block{filepath.Join(dir, path), number, info.Size()}), total+info.Size()
+		}
+	}
+	slices.SortFunc(blocks, func(a, b block) int { return cmp.Compare(a.number, b.number) })
+	if len(blocks) == 0 || total-blocks[len(blocks)-1].size < roomNeeded {
+		return 0
+	}
+	for _, b := range blocks[:len(blocks)-1] {
+		if freed < max(total/2, 2*roomNeeded) && os.Remove(b.path) == nil {
+			freed += b.size
+		}
+	}
+	return freed
 }
 
 // hasRoom tries a write, since a quota does not show in the free space.

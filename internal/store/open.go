@@ -15,6 +15,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/folder"
 	"github.com/levada-sync/levada/internal/store/run"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
@@ -62,6 +63,9 @@ func Open(dir string) (*Store, error) { return OpenWithin(dir, 0) }
 func OpenWithin(dir string, memory int64) (*Store, error) {
 	tune := defaultTuning
 	tune.pager = pager.New(memory)
+	for _, bytes := range []*int{&tune.spillBytes, &tune.flushBytes, &tune.memtableLimit} {
+		*bytes = mapped.Fit(*bytes)
+	}
 	return open(dir, tune)
 }
 

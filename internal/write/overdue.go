@@ -17,7 +17,7 @@ func (d *watchdog) endOverdue(ctx context.Context) {
 	d.overdue = nil
 	d.mu.Unlock()
 	for _, f := range overdue {
-		if f.conn.history == d.history {
+		if d.conn != nil && f.conn.history == d.conn.history {
 			d.endProcess(ctx, f, f.age()-d.pool.timeout)
 		}
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/levada-sync/levada/internal/store/folder"
 	"github.com/levada-sync/levada/internal/store/run"
 	"github.com/levada-sync/levada/internal/sys/cores"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 // Target is where a load goes, and how.
@@ -78,6 +79,9 @@ func (target Target) newLoader(origin folder.Origin) *Loader {
 	const sharers = 4
 	l := &Loader{target: target, origin: origin}
 	l.spillBytes = target.SpillBytes * sharers / min(max(cores.Most(), sharers), sharers*sharers)
+	if memory := mapped.Memory(); memory > 0 { // a share takes about four times its size, and a container may see many cores
+		l.spillBytes = min(l.spillBytes, max(int(memory/10)/cores.Most(), 256<<10))
+	}
 	for _, t := range origin.Epoch.Schema.Tables {
 		text, _ := json.Marshal(t) // cannot fail
 		name := fmt.Sprintf("%d-%x", t.ID, sha256.Sum224(text))

@@ -7,12 +7,27 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // Memory returns the bytes that the machine has, or the process's cgroups if that is less. Only Linux tells; elsewhere it is 0.
 func Memory() int64 {
 	all, _ := memoryOf(os.DirFS("/"))
 	return all
+}
+
+// Fit returns the size for a buffer that should take so many bytes if the process has ample memory. With less, all such
+// buffers shrink in proportion, so that together they leave room for the rest.
+func Fit(bytes int) int { return fit(bytes, memoryAtStart()) }
+
+var memoryAtStart = sync.OnceValue(Memory)
+
+func fit(bytes int, memory int64) int {
+	const ample, least = 2 << 10, 128 // MiB
+	if memory == 0 {
+		return bytes
+	}
+	return int(int64(bytes) * min(max(memory>>20, least), ample) / ample)
 }
 
 // Room returns how many of those could be given to mapped files, with the ones that are now.

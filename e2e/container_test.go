@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package e2e
 
 import (
