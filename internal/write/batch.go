@@ -103,7 +103,6 @@ func (w *Writer) together(ctx context.Context, b *batch, s *stride) (saved int) 
 		s.grow()
 		return 0
 	}
-	defer register(w.pool.watchdog, w.pool.watchdog.waiting, &wait{began: began, name: describer(b.ticket, first)})()
 	if w.awaitLaunch(ctx, b.ticket, first) != nil || atOnce && w.payForBatch(ctx, b, 1) != nil {
 		return 0
 	}
@@ -121,11 +120,13 @@ func (w *Writer) together(ctx context.Context, b *batch, s *stride) (saved int) 
 	} else if mutates && w.payForBatch(ctx, b, len(b.writes)) == nil {
 		saved, worked = w.mutateTogether(ctx, b, policy)
 	}
-	if saved == 0 {
+	if saved == 0 && w.awaitsPostgres(first) {
+		return 0
+	} else if saved == 0 {
 		s.reach = max(s.reach/4, 1)
 		return 0
 	}
-	s.reach = max(min(2*s.reach, mostReach, float64(saved)*float64(w.sharing.deadline())/float64(worked)), 1)
+	s.reach = max(min(2*s.reach, mostReach, float64(saved)*float64(w.sharing.deadline(ctx))/float64(worked)), 1)
 	w.succeeded.note(began)
 	w.saved.Add(int64(saved))
 	return saved
@@ -153,7 +154,7 @@ func (w *Writer) saveTogether(ctx context.Context, b *batch, policy *sqlgen.Poli
 	if b.mayShare() && time.Now().After(s.aloneUntil) && w.logQuotas.charge(b.ticket.Owner, 0) <= 0 {
 		part, slow := w.sharing.share(member{batch: b, ctx: ctx}, policy, s, w.saveGroup)
 		blamed := time.Now().Before(s.aloneUntil)
-		if s.note(slow, w.sharing.deadline()); part > 0 || blamed {
+		if s.note(slow, w.sharing.deadline(ctx)); part > 0 || blamed || w.awaitsPostgres(b.writes[0]) {
 			return part
 		}
 	}
@@ -169,8 +170,10 @@ func (w *Writer) saveTogether(ctx context.Context, b *batch, policy *sqlgen.Poli
 			statements: runnable(statements...), schema: policy.Of, user: b.writes[0].user(), hopeful: true,
 		})
 		if r.err == nil {
-			s.note(r.took, w.sharing.deadline())
+			s.note(r.took, w.sharing.deadline(ctx))
 			return r.took
+		} else if w.awaitsPostgres(b.writes[0]) {
+			return 0
 		} else if !noteActive(policy, statements, r) {
 			break
 		}

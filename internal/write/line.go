@@ -14,6 +14,13 @@ func waitingSince(ctx context.Context, since time.Time) context.Context {
 	return context.WithValue(ctx, sinceKey{}, since)
 }
 
+func sinceOf(ctx context.Context) time.Time {
+	if since, ok := ctx.Value(sinceKey{}).(time.Time); ok {
+		return since
+	}
+	return time.Now()
+}
+
 // line lets in a number of attempts that may change, the oldest first. Any goroutine may use it.
 type line struct {
 	formed chan struct{} // signalled when an attempt has to wait
@@ -37,10 +44,7 @@ func (l *line) acquire(ctx context.Context) error {
 		l.mu.Unlock()
 		return nil
 	}
-	since, ok := ctx.Value(sinceKey{}).(time.Time)
-	if !ok {
-		since = time.Now()
-	}
+	since := sinceOf(ctx)
 	w := &waiter{since, make(chan struct{})}
 	at, _ := slices.BinarySearchFunc(l.waiting, since, func(other *waiter, since time.Time) int {
 		return other.since.Compare(since.Add(1)) | 1 // after those of the same age

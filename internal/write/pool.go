@@ -239,6 +239,7 @@ func (p *pool) fly(c *conn, a attempt) result {
 	landed()
 	if r.took = time.Since(began) + 1; r.err == nil {
 		p.watchdog.noteAnswer()
+		p.watchdog.noteTime(r.took)
 		return r
 	}
 	if c.IsClosed() && !time.Now().Before(deadline) {

@@ -281,9 +281,7 @@ func (q *Queue) drop(n int) {
 // settleAll settles one by one the writes that are not saved together.
 func (q *Queue) settleAll(ctx context.Context, b *batch) *protocol.Error {
 	ctx = waitingSince(ctx, time.Now())
-	q.outwaitOutage(ctx, b)
-	history := q.writer.pool.history()
-	saved := q.writer.together(ctx, b, &q.stride)
+	saved, history := q.togetherOnceReached(ctx, b)
 	if saved > 0 {
 		q.finish(b.writes[saved-1].write.ID, history)
 	}

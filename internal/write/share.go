@@ -26,8 +26,8 @@ const (
 	// aloneTime is for how long a client whose batch has failed stays out of groups, since it would fail all their members.
 	aloneTime  = 10 * time.Second
 	mostReruns = 4 // of a group
-	// mostStretch bounds how much longer than batchTime a group may last while Postgres is slow for everybody.
-	mostStretch = 16
+	// longestShared bounds how long a group may last, however slow Postgres is.
+	longestShared = 2 * time.Second
 	// fewSharers is the size below which the connections of groups would do less than all of them do with single writes.
 	fewSharers = 4
 	// sharers takes the turns of all groups as one user, so they have a few connections however many clients write.
@@ -63,11 +63,11 @@ type group struct {
 	// These are set before done is closed.
 	took     time.Duration // if it was saved
 	overran  time.Duration // if it gave up at its deadline, the last time
-	overruns int
-	culprit  *batch   // in one of whose writes it has failed, if that is known
-	rejected bool     // the culprit would have failed alone too, and did not just wait for a lock or run out of time
-	again    bool     // the others may well pass without the culprit, if there is one
-	expelled []*batch // the culprits of its earlier attempts, which are no members any more
+	suspects []*batch      // in whose write it did so, each time; nil for none
+	culprit  *batch        // in one of whose writes it has failed, if that is known
+	rejected bool          // the culprit would have failed alone too, and did not just wait for a lock or run out of time
+	again    bool          // the others may well pass without the culprit, if there is one
+	expelled []*batch      // the culprits of its earlier attempts, which are no members any more
 }
 
 type member struct {
@@ -89,6 +89,8 @@ func (s *sharing) share(m member, policy *sqlgen.Policy, own *stride, run func(c
 		s.lead(m.ctx, g, run)
 	}
 	switch <-g.done; {
+	case slices.Contains(g.suspects, m.batch): // its own time will tell
+		return 0, 0
 	case g.culprit == m.batch || slices.Contains(g.expelled, m.batch):
 		own.stayAlone(aloneTime)
 		return 0, 0
@@ -106,7 +108,7 @@ func (s *sharing) lead(ctx context.Context, g *group, run func(context.Context, 
 	defer close(g.done)
 	for runs := 0; ; runs++ {
 		passed := run(ctx, g)
-		s.learn(passed, g.rejected || g.overran > 0)
+		s.learn(passed, g.rejected || 0 < g.overran && g.overran <= longestShared)
 		if g.close(); !g.rejected && !g.again || len(g.members) == 1 || runs == mostReruns {
 			return
 		}
@@ -114,11 +116,7 @@ func (s *sharing) lead(ctx context.Context, g *group, run func(context.Context, 
 			g.members = slices.DeleteFunc(g.members, func(m member) bool { return m.batch == g.culprit })
 			g.expelled = append(g.expelled, g.culprit)
 		}
-		if since, ok := ctx.Value(sinceKey{}).(time.Time); ok {
-			ctx = waitingSince(g.members[0].ctx, since)
-		} else {
-			ctx = g.members[0].ctx
-		}
+		ctx = waitingSince(g.members[0].ctx, sinceOf(ctx))
 		g.culprit, g.rejected, g.again, g.overran = nil, false, false, 0
 	}
 }
@@ -169,11 +167,11 @@ func (s *sharing) noteTime(took time.Duration) {
 	}
 }
 
-// deadline is how long a transaction may last that others wait for.
-func (s *sharing) deadline() time.Duration {
+// deadline is how long a transaction may last that others wait for. Those that have waited long gain nothing by its haste.
+func (s *sharing) deadline(ctx context.Context) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return batchTime + s.extraTime
+	return max(batchTime+s.extraTime, min(time.Since(sinceOf(ctx))/2, longestShared))
 }
 
 // noteOverrun follows a group that had some time. One overrun may be a slow member's, and the group runs again without that.
@@ -181,8 +179,8 @@ func (s *sharing) deadline() time.Duration {
 func (s *sharing) noteOverrun(g *group, had time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if g.overruns++; g.overruns > 1 {
-		s.extraTime = max(s.extraTime, min(2*had, mostStretch*batchTime)-batchTime)
+	if len(g.suspects) > 1 {
+		s.extraTime = max(s.extraTime, min(2*had, longestShared)-batchTime)
 	}
 }
 
@@ -198,8 +196,8 @@ func (w *Writer) saveGroup(ctx context.Context, g *group) bool {
 			writes = append(writes, m.compilable()...)
 		}
 		how := sqlgen.Manner{Hopeful: true, Shared: true}
-		if deadline = w.sharing.deadline(); len(g.members) > 1 {
-			how.Deadline = max(w.config.sharedFor, deadline)
+		if deadline = cmp.Or(w.config.sharedFor, w.sharing.deadline(ctx)); len(g.members) > 1 {
+			how.Deadline = deadline
 		}
 		statements, _ = g.policy.Compile(opening(ledger.ClaimAll(g.tickets())), how, writes...)
 		if a.statements = runnable(statements...); statements == nil || g.hasLostMember() {
@@ -219,6 +217,7 @@ func (w *Writer) saveGroup(ctx context.Context, g *group) bool {
 		if g.overran, g.again = max(r.took, deadline+1), true; r.failed < len(statements) {
 			g.blame(statements[r.failed].Write)
 		}
+		g.suspects = append(g.suspects, g.culprit)
 		w.sharing.noteOverrun(g, deadline)
 		return false
 	case noteActive(g.policy, statements, r):
@@ -297,6 +296,13 @@ func (s *sharing) closeOpen() {
 		close(s.open.closed)
 		s.open = nil
 	}
+}
+
+// forget follows an outage, after which all the groups of the backlog are formed before any can be learned from.
+func (s *sharing) forget() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cut = 0
 }
 
 // learn halves the groups after a failure that their size may have caused. Single members' only keep them so small that half pass.

@@ -18,7 +18,9 @@ func TestASlowPostgresIsNotGivenMoreAndSmallerTransactions(t *testing.T) {
 	const backends = "SELECT string_agg(pid::text, ' ') FROM pg_stat_activity WHERE datname = current_database() " +
 		"AND application_name = '" + sqlgen.ApplicationName + "'"
 	f := newFixture(t)
-	w := f.running(Config{sharedFor: batchTime})
+	w := f.node(Config{})
+	w.config.sharedFor = 0
+	go w.Run(t.Context())
 	submit := func(n int) {
 		q, _ := f.open(w, fmt.Sprint("c", n))
 		insert := fmt.Sprintf(`{"insert": "event", "row": {"id": %d}}`, n)

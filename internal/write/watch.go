@@ -55,13 +55,14 @@ type watchdog struct {
 	running   atomic.Bool
 	timedOut  bool // the last question did; likewise
 
-	mu       sync.Mutex
-	answered time.Time
-	strayed  time.Time // since when each new connection has led to another history than the node's, or zero
-	inFlight map[*flight]struct{}
-	requests map[*request]struct{}
-	waiting  map[*wait]struct{}
-	overdue  []*flight // that have been left at their deadline, and whose processes may still run
+	mu        sync.Mutex
+	answered  time.Time
+	usualTime time.Duration // of the attempts that succeed
+	strayed   time.Time     // since when each new connection has led to another history than the node's, or zero
+	inFlight  map[*flight]struct{}
+	requests  map[*request]struct{}
+	waiting   map[*wait]struct{}
+	overdue   []*flight // that have been left at their deadline, and whose processes may still run
 }
 
 // watched is an attempt of either kind. Its fields are guarded by watchdog.mu.

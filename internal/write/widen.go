@@ -7,38 +7,39 @@ import (
 	"time"
 )
 
-// A connection adds to the rate of writes only while the others wait: for a lock, a commit or the network. Further ones that
-// compute take Postgres's cores from each other, and from the process that sends the slot, and each must first be warmed.
-// No node can tell that by its own rate, which rises with its share. So the watchdog counts in Postgres how many processes
-// are computing for the writes of all nodes, and sets by that how many attempts this node runs at once.
+// A connection adds to the rate of writes only while Postgres has cores to spare, or the others wait for locks. Otherwise it takes
+// time from them, and from the process that sends the slot, and it must first be warmed. No node can tell that by its own
+// rate, which rises with its share. So the watchdog counts in Postgres how many processes are computing for the writes of all
+// nodes, and sets by that the width: how many attempts this node runs at once.
 const (
-	leastWidth = 2                      // that may compute for a node in any case
+	leastWidth = 2                      // beside the attempts that are stuck
 	widenGap   = 20 * time.Millisecond  // between two steps
 	fullGap    = 200 * time.Millisecond // between two looks while attempts wait, and no more may run
-	longFlight = time.Second            // after which an attempt is the exception, and must not keep the others waiting
+	// An attempt is stuck once it has taken so long, and stuckFactor times as long as usual.
+	stuckAfter, stuckFactor = time.Second, 8
 )
 
-// computingSQL returns how many of some processes compute, how many of all nodes' do, and how many should. Postgres does not
-// tell its cores, but max_worker_processes is commonly set by them, and is 8 by default.
-const computingSQL = `SELECT count(*) FILTER (WHERE pid = ANY($1::int[])) || ' ' || count(*) || ' ' ||
-	greatest(12, current_setting('max_worker_processes')::int * 3 / 2)
+// censusSQL returns how many of some processes wait for a lock, how many compute for any node's writes, and how many should.
+// Postgres does not tell its cores, but max_worker_processes is commonly set by them, and is 8 by default.
+const censusSQL = `SELECT concat_ws(' ', count(*) FILTER (WHERE pid = ANY($1::int[]) AND wait_event_type = 'Lock'),
+	count(*) FILTER (WHERE wait_event IS NULL), greatest(8, current_setting('max_worker_processes')::int))
 FROM pg_stat_get_activity(NULL)
-WHERE state = 'active' AND wait_event IS NULL AND application_name = current_setting('application_name') AND pid <> pg_backend_pid()`
+WHERE state = 'active' AND application_name = current_setting('application_name') AND pid <> pg_backend_pid()`
 
 // census is what one look has found.
 type census struct {
-	own, all, room int // as computingSQL returns them
-	opening        int // attempts that have their turn and no connection yet
-	waiting        int // for their turn
+	stuck, computing, room int // as censusSQL returns them
+	opening                int // attempts that have their turn and no connection yet
+	waiting                int // for their turn
 }
 
-// nextWidth returns how many attempts should run at once, after so many have.
+// nextWidth leaves the width as it is over a wide range, since each change costs a connection.
 func (c census) nextWidth(width int) int {
-	switch {
-	case c.own > leastWidth && c.all > c.room:
-		return width - (min(c.own-leastWidth, c.all-c.room)+1)/2
-	case c.waiting > 0 && c.own+c.opening < leastWidth, c.waiting > 0 && c.opening == 0 && c.all < c.room:
+	switch least := leastWidth + c.stuck; {
+	case c.waiting > 0 && c.opening == 0 && (width < least || 2*c.computing < c.room):
 		return width + 1
+	case width > least && c.computing > c.room:
+		return width - 1
 	}
 	return width
 }
@@ -53,18 +54,9 @@ func (d *watchdog) adjustWidth(ctx context.Context) time.Duration {
 	width = min(width, max(taken+p.idleCount(), leastWidth)) // new connections are earned one by one
 	next := width
 	if d.conn != nil && (waiting > 0 || taken > leastWidth) {
-		flights := olderThan(d, d.inFlight, 0)
-		var pids []string
-		for _, f := range flights {
-			if f.age() < longFlight {
-				pids = append(pids, f.pid)
-			}
-		}
-		c := census{opening: int(p.opening.Load()), waiting: waiting}
-		if rows, err := d.query(ctx, computingSQL, []byte("{"+strings.Join(pids, ",")+"}")); err == nil { // or probe tells of it
-			_, _ = fmt.Sscan(string(rows[0][0]), &c.own, &c.all, &c.room) // Postgres printed it
-			next = c.nextWidth(width)
-		}
+		c := d.takeCensus(ctx)
+		c.opening, c.waiting = int(p.opening.Load()), waiting
+		next = c.nextWidth(width)
 	}
 	next = min(max(next, leastWidth), p.size)
 	p.all.setLimit(next)
@@ -74,6 +66,31 @@ func (d *watchdog) adjustWidth(ctx context.Context) time.Duration {
 		return fullGap
 	}
 	return probeGap
+}
+
+// takeCensus finds no room if Postgres does not answer, of which probe will tell.
+func (d *watchdog) takeCensus(ctx context.Context) (c census) {
+	var pids []string
+	long, longest := 0, max(stuckAfter, stuckFactor*locked(d, &d.usualTime))
+	for _, f := range olderThan(d, d.inFlight, 0) {
+		if f.age() > longest {
+			long++
+		} else {
+			pids = append(pids, f.pid)
+		}
+	}
+	if rows, err := d.query(ctx, censusSQL, []byte("{"+strings.Join(pids, ",")+"}")); err == nil {
+		_, _ = fmt.Sscan(string(rows[0][0]), &c.stuck, &c.computing, &c.room) // Postgres printed it
+	}
+	c.stuck += long
+	return c
+}
+
+func (d *watchdog) noteTime(took time.Duration) {
+	const memory = 16
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.usualTime += (min(took, stuckAfter) - d.usualTime) / memory
 }
 
 // lineForms is signalled when an attempt has to wait for its turn, unless the watchdog knows of that.

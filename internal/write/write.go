@@ -224,6 +224,11 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		if ctx.Err() != nil {
 			return nil
 		}
+		if wait == firstRetry && w.awaitsPostgres(p) { // which is no failure of its own, so it keeps its place
+			w.outwaitOutage(ctx, waiting)
+			wait /= 2
+			continue
+		}
 		w.noteRetry(waiting, o.retry)
 		select {
 		case <-ctx.Done():
