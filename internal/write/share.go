@@ -229,6 +229,7 @@ func (w *Writer) saveGroup(ctx context.Context, g *group) bool {
 		if g.close(); len(g.members) == 1 {
 			g.blame(1)
 		}
+		g.again = lockedOut(r.err)
 		return false
 	}
 	return true

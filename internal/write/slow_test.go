@@ -33,13 +33,15 @@ func TestASlowPostgresIsNotGivenMoreAndSmallerTransactions(t *testing.T) {
 			}
 		}
 	}
-	submitted := 0
+	submit(1)
+	f.until("a connection is open", func() bool { return w.saved.Load() == 1 })
+	submitted := 1
 	f.until("all are saved", func() bool {
+		pids := f.value(backends)
+		signal(pids, syscall.SIGSTOP)
 		for end := min(submitted+100, clients); submitted < end; submitted++ {
 			submit(1 + submitted)
 		}
-		pids := f.value(backends)
-		signal(pids, syscall.SIGSTOP)
 		time.Sleep(2 * batchTime)
 		signal(pids, syscall.SIGCONT)
 		return f.value("SELECT count(*) FROM event") == fmt.Sprint(clients)
