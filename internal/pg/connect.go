@@ -81,11 +81,10 @@ func ExplainConnect(err error) error {
 	return err
 }
 
-// WithConn lends a connection to the app's database, with Levada's settings. If use leaves a setting or a lock in it,
-// it must close it.
+// WithConn lends a connection to the app's database, with Levada's settings. Use must leave no setting or lock in it.
 func WithConn(ctx context.Context, db *DB, use func(*pgx.Conn) error) error {
 	if db.KeepsAsking {
-		return pghosts.Lend(ctx, db.Primaries.Logins, pghosts.Pgx("questions", db.Configure("control", nil)), use)
+		return pghosts.Lend(ctx, db.Primaries.Logins, db.questions(), use)
 	}
 	conn, err := db.Connect(ctx, "control", nil)
 	if err != nil {
@@ -93,6 +92,22 @@ func WithConn(ctx context.Context, db *DB, use func(*pgx.Conn) error) error {
 	}
 	defer HangUp(conn)
 	return use(conn)
+}
+
+func (db *DB) questions() pghosts.Kind[*pgx.Conn] {
+	return pghosts.Pgx("questions", db.Configure("control", nil))
+}
+
+// ConnectIf returns a connection in which a step has succeeded, such as taking a lock. A step that fails is like a use of
+// WithConn, so processes that wait for one lock need no login for each try.
+func ConnectIf(ctx context.Context, db *DB, step func(*pgx.Conn) error) (*pgx.Conn, error) {
+	return pghosts.Claim(ctx, db.Primaries.Logins, db.questions(), func(conn *pgx.Conn) error {
+		err := step(conn)
+		if err != nil && !db.KeepsAsking {
+			HangUp(conn)
+		}
+		return err
+	})
 }
 
 // Ask is WithConn for a question that has an answer.

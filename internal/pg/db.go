@@ -38,12 +38,14 @@ type DB struct {
 	Patience time.Duration
 }
 
-// Keys of advisory locks. Their high bytes spell "levada". The next is levada.lock_vouched's.
+// Keys of advisory locks. Their high bytes spell "levada". The one after CopyLock is levada.lock_vouched's.
 const (
 	SlowCopyLock int64 = 0x6c6576616461_0000 + iota
 	InstallLock
 	SlotLock
 	CopyLock
+
+	SecondLock = SlowCopyLock + 0x100
 )
 
 // New checks its arguments and does not connect. Of several hosts in the URL, the primary is used.

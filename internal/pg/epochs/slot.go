@@ -50,27 +50,39 @@ func EvictOwner(ctx context.Context, db *pg.DB, ifAt uint64) (confirmed uint64, 
 // LockSlot returns a session that alone may drop, make or take the slot, which nobody holds. Only a streaming
 // connection can own a slot, so this lock covers the steps before; Postgres takes it from a process that freezes.
 func LockSlot(ctx context.Context, db *pg.DB) (*pgx.Conn, error) {
-	conn, err := db.Connect(ctx, "control",
-		pg.Settings{"idle_session_timeout": db.LockTimeout(), "idle_in_transaction_session_timeout": db.LockTimeout()})
-	if err != nil {
-		return nil, err
+	return pg.ConnectIf(ctx, db, func(conn *pgx.Conn) error {
+		tag, err := conn.Exec(ctx, lockSlotSQL, pg.SlotLock, db.LockTimeout())
+		locked := tag.RowsAffected() > 0
+		var s Slot
+		if locked {
+			s, err = ReadSlot(ctx, conn, pg.SlotNameSQL)
+		}
+		if err == nil && (!locked || s.Owner != 0) {
+			busy := new(BusyError)
+			_ = conn.QueryRow(ctx, "select id from levada.epoch").Scan(&busy.Epoch) // there may be none
+			err = busy
+		}
+		if err != nil && locked {
+			pg.UnlockAll(conn)
+		}
+		return err
+	})
+}
+
+// lockSlotSQL gives no row, and changes nothing, if the lock or the slot is taken.
+const lockSlotSQL = leaseSQL + ` where case when not exists (select from pg_replication_slots where active and slot_name = ` + pg.SlotNameSQL + `)
+		then pg_try_advisory_lock($1) end`
+
+const leaseSQL = `select set_config('idle_session_timeout', $2, false), set_config('idle_in_transaction_session_timeout', $2, false)`
+
+// LockSecond takes the lock of a process that is about to be the second tailer, or returns pg.ErrSlotBusy. All that stand by
+// apply at once, and each would otherwise make the logins of a tailer.
+func LockSecond(ctx context.Context, db *pg.DB, conn *pgx.Conn) error {
+	tag, err := conn.Exec(ctx, leaseSQL+" where pg_try_advisory_lock($1)", pg.SecondLock, db.LockTimeout())
+	if err == nil && tag.RowsAffected() == 0 {
+		return pg.ErrSlotBusy
 	}
-	var locked bool
-	var s Slot
-	err = conn.QueryRow(ctx, "select pg_try_advisory_lock($1)", pg.SlotLock).Scan(&locked)
-	if locked {
-		s, err = ReadSlot(ctx, conn, pg.SlotNameSQL)
-	}
-	if err == nil && (!locked || s.Owner != 0) {
-		busy := new(BusyError)
-		_ = conn.QueryRow(ctx, "select id from levada.epoch").Scan(&busy.Epoch) // there may be none
-		err = busy
-	}
-	if err != nil {
-		pg.UnlockAll(conn)
-		return nil, err
-	}
-	return conn, nil
+	return err
 }
 
 // KeepingLock runs a step that leaves the lock's session unused, and shows Postgres meanwhile that this process has not

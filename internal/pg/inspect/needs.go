@@ -46,19 +46,18 @@ func NeedKinds() (kinds []string) {
 }
 
 // Needs returns all that Levada is waiting to be told. With an error, it returns what it found all the same.
-func Needs(ctx context.Context, in *install.Installation) (needs []pg.Need, _ error) {
-	conn, err := in.DB.Connect(ctx, "control", nil)
-	if err != nil {
-		return nil, err
-	}
-	defer pg.HangUp(conn)
+func Needs(ctx context.Context, in *install.Installation) ([]pg.Need, error) {
+	return pg.Ask(ctx, in.DB, func(conn *pgx.Conn) ([]pg.Need, error) { return needsOn(ctx, in, conn) })
+}
+
+func needsOn(ctx context.Context, in *install.Installation, conn *pgx.Conn) ([]pg.Need, error) {
 	if s, err := seal.Read(ctx, conn); err == nil && (s.Foreign() || !s.Installed && errors.Is(in.CheckMayInstall(ctx, conn), seal.ErrBroken)) {
 		return sealNeed(s), nil
 	}
 	if version, err := pg.InstalledVersion(ctx, conn); err != nil || version != pg.InstallVersion {
 		return nil, err
 	}
-	needs, err = epochs.DoubtPrimary(ctx, in.DB, conn)
+	needs, err := epochs.DoubtPrimary(ctx, in.DB, conn)
 	failures := []error{err}
 	for _, finder := range needFinders {
 		if finder.kind == epochs.StandbysNeedKind && in.DB.FailoverMayLoseWrites { // that setting is the word on every replica

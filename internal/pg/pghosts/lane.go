@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,8 +40,16 @@ type address struct {
 
 	silentSince time.Time   // when the first login began since the last that it answered or refused; zero if none has
 	dialed      atomic.Bool // it has taken the latest connection
-	slowUntil   time.Time   // no login is overdue before then, since the last one took long and succeeded
+	slow        *slowness
 }
+
+// slowness says that no login is overdue before some time, since the last one took long and succeeded.
+type slowness struct{ until atomic.Int64 }
+
+func (s *slowness) excuses(now time.Time) bool { return now.UnixNano() < s.until.Load() }
+
+// slownesses has one for each address. All of a process's Logins share them, since their logins wait in one queue.
+var slownesses sync.Map
 
 func (a *address) laneOf(name string) *lane {
 	found := a.lanes[name]
@@ -65,18 +74,21 @@ type lane struct {
 	address  *address
 	underWay []time.Time // when each began, the oldest first
 	spare    *session
+	awaited  time.Time // until then, a connection that is lent is likely to be back sooner than a new one
 
 	failure        error // of the latest that failed
 	failed, paused time.Time
 }
 
 func (l *lane) isDue(now time.Time, timeout time.Duration) bool {
-	if len(l.underWay) == 0 || l.spare != nil {
+	if l.spare == nil && now.Before(l.awaited) {
+		return false
+	} else if len(l.underWay) == 0 || l.spare != nil {
 		return !now.Before(l.paused)
 	}
 	oldest, latest := l.underWay[0], l.underWay[len(l.underWay)-1]
 	gap := min(max(latest.Sub(oldest), min(overdueAfter, timeout)), longestGap)
-	return now.Sub(latest) >= gap && now.After(l.address.slowUntil) && !now.Before(l.paused)
+	return now.Sub(latest) >= gap && !l.address.slow.excuses(now) && !now.Before(l.paused)
 }
 
 func (l *lane) takeSpare() (s *session) {
@@ -209,7 +221,7 @@ func (l *Logins) end(lane *lane, began time.Time, s *session, err error) {
 	switch {
 	case err == nil:
 		if s.trusted, lane.paused = now, now; !kept {
-			a.slowUntil = now.Add(2 * min(took(s.conn), longestGap))
+			a.slow.until.Store(now.Add(2 * min(took(s.conn), longestGap)).UnixNano())
 		}
 		l.shelve(s)
 	case answered && a.dialed.Load():
@@ -218,6 +230,11 @@ func (l *Logins) end(lane *lane, began time.Time, s *session, err error) {
 	case answered || len(lane.underWay) == 0:
 		lane.failure, lane.failed, lane.paused = err, now, now.Add(leastPause)
 	}
+	l.wake()
+}
+
+// wake needs mu.
+func (l *Logins) wake() {
 	if l.changed != nil {
 		close(l.changed)
 		l.changed = nil

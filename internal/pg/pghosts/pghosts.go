@@ -37,6 +37,8 @@ type Kind[C any] struct {
 	Open func(context.Context, *pgconn.Config) (C, *pgconn.PgConn, error)
 	// Lasting has Lend keep a connection for as long as it is in use now and then, whatever its login cost.
 	Lasting bool
+
+	lent bool // the caller means to give the connection back
 }
 
 // Plain is the kind of a configuration's connections, if they need nothing more.
@@ -65,6 +67,8 @@ func Pgx(name string, config *pgx.ConnConfig) Kind[*pgx.Conn] {
 // Logins is what a process knows of the addresses behind a URL, with its logins that are under way and its connections that
 // wait for a caller. The zero value is ready.
 type Logins struct {
+	slownesses *sync.Map // if set, in place of the process's
+
 	mu        sync.Mutex
 	primary   string // the address that has last let a caller in
 	addresses map[string]*address
@@ -81,25 +85,46 @@ func Connect[C any](ctx context.Context, l *Logins, kind Kind[C]) (conn C, _ err
 	return s.value.(C), nil
 }
 
-// Lend lends a connection, and keeps it for the next caller for as long as Worth says. Use may close it.
+// Lend lends a connection, and keeps it for the next caller for as long as Worth says. Use must leave no setting or lock in it.
 func Lend[C any](ctx context.Context, l *Logins, kind Kind[C], use func(C) error) error {
+	kind.lent = true
 	s, err := l.take(ctx, erase(kind))
 	if err != nil {
 		return err
 	}
 	err = use(s.value.(C))
+	l.keep(s, kind.Lasting, err)
+	return err
+}
+
+// Claim is Lend for a step after which, if it succeeds, the connection is the caller's.
+func Claim[C any](ctx context.Context, l *Logins, kind Kind[C], step func(C) error) (conn C, _ error) {
+	kind.lent = true
+	s, err := l.take(ctx, erase(kind))
+	if err != nil {
+		return conn, err
+	} else if err = step(s.value.(C)); err != nil {
+		l.keep(s, kind.Lasting, err)
+		return conn, err
+	}
+	return s.value.(C), nil
+}
+
+// keep takes a connection back, with the outcome of its use.
+func (l *Logins) keep(s *session, lasting bool, err error) {
 	// After a refusal, a prepared statement may be one that a migration has outdated.
 	if s.conn.IsClosed() || s.conn.IsBusy() || s.conn.TxStatus() != 'I' || errors.As(err, new(*pgconn.PgError)) {
 		s.close()
-		return err
+		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if kind.Lasting {
+	if lasting {
 		s.expires, s.trusted = time.Now().Add(lastingIdle), time.Now().Add(lastingTrust)
 	}
+	s.lane.awaited = time.Time{}
 	l.shelve(s)
-	return err
+	l.wake()
 }
 
 // Forget has all later callers get connections that are begun after it. It closes those that wait.
@@ -124,7 +149,7 @@ func erase[C any](kind Kind[C]) Kind[any] {
 		kind.Name += fmt.Sprint(kind.Config.RuntimeParams)
 	}
 	open := func(ctx context.Context, one *pgconn.Config) (any, *pgconn.PgConn, error) { return kind.Open(ctx, one) }
-	return Kind[any]{Name: kind.Name, Config: kind.Config, Open: open}
+	return Kind[any]{Name: kind.Name, Config: kind.Config, Open: open, lent: kind.lent}
 }
 
 // take waits until an address gives a connection, all have failed since the call, or the caller's time is up.
@@ -197,7 +222,8 @@ func (l *Logins) enter(c *call) {
 	}
 	for i, t := range c.targets {
 		if l.addresses[t.address] == nil {
-			l.addresses[t.address] = &address{lanes: map[string]*lane{}}
+			slow, _ := cmp.Or(l.slownesses, &slownesses).LoadOrStore(t.address, new(slowness))
+			l.addresses[t.address] = &address{lanes: map[string]*lane{}, slow: slow.(*slowness)}
 		}
 		c.targets[i].lane = l.addresses[t.address].laneOf(c.kind.Name)
 	}
@@ -212,7 +238,9 @@ func (l *Logins) advance(c *call, left error) (_ *session, changed <-chan struct
 	for i, t := range c.targets {
 		lane := t.lane
 		if s := lane.spare; s != nil && !s.trusted.Before(c.began) {
-			l.primary = t.address
+			if l.primary = t.address; c.kind.lent {
+				lane.awaited = now.Add(min(took(s.conn), overdueAfter))
+			}
 			return lane.takeSpare(), nil, nil
 		}
 		if !lane.failed.Before(c.began) {
@@ -220,7 +248,7 @@ func (l *Logins) advance(c *call, left error) (_ *session, changed <-chan struct
 				return nil, nil, &pgurl.Failure{Config: c.kind.Config, Err: lane.failure}
 			}
 		}
-		late = late && (len(lane.underWay) == 0 || now.After(lane.address.slowUntil))
+		late = late && (len(lane.underWay) == 0 || !lane.address.slow.excuses(now))
 	}
 	if left != nil {
 		return nil, nil, c.failure(left)

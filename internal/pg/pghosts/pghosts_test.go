@@ -99,6 +99,8 @@ func kindAt(t *testing.T, servers ...*server) Kind[*pgconn.PgConn] {
 	return Plain("test", config)
 }
 
+func newProcess() *Logins { return &Logins{slownesses: new(sync.Map)} }
+
 // inBubble lets all that a test has begun in the background end.
 func inBubble(t *testing.T, test func(*testing.T)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -127,7 +129,7 @@ func TestACallerWithAShortDeadlineGetsPastAHostThatIsDeadOrHangs(t *testing.T) {
 	for m, within := range map[mood]time.Duration{dead: unreachedAfter, hung: overdueAfter, refusing: 0} {
 		inBubble(t, func(t *testing.T) {
 			first, second := newServer(m, time.Millisecond), newServer(well, time.Millisecond)
-			l, kind := new(Logins), kindAt(t, first, second)
+			l, kind := newProcess(), kindAt(t, first, second)
 			if took := insist(l, kind, time.Second); took > within+2*lookGap {
 				t.Errorf("in mood %d, the first host held it up for %v", m, took)
 			}
@@ -152,7 +154,7 @@ func TestAnAddressThatHangsIsFoundToLeadElsewhere(t *testing.T) {
 		inBubble(t, func(t *testing.T) {
 			s := newServer(hung, time.Millisecond)
 			time.AfterFunc(hangs, func() { s.mood.Store(int32(well)) })
-			took := insist(new(Logins), kindAt(t, s), time.Second)
+			took := insist(newProcess(), kindAt(t, s), time.Second)
 			if took > hangs+within || s.logins.Load() > 4+int64(hangs/longestGap) {
 				t.Errorf("after %v, it took %v and %d logins", hangs, took, s.logins.Load())
 			}
@@ -163,7 +165,7 @@ func TestAnAddressThatHangsIsFoundToLeadElsewhere(t *testing.T) {
 func TestALoginOutlivesItsCallerAndServesTheNext(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		s := newServer(well, 2*time.Second)
-		l, kind := new(Logins), kindAt(t, s)
+		l, kind := newProcess(), kindAt(t, s)
 		insist(l, kind, 100*time.Millisecond)
 		for range 20 {
 			time.Sleep(time.Second)
@@ -180,10 +182,28 @@ func TestALoginOutlivesItsCallerAndServesTheNext(t *testing.T) {
 	})
 }
 
+func TestCallersThatOverlapTakeTurnsAtADearConnection(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		s := newServer(well, time.Second)
+		l, kind := newProcess(), kindAt(t, s)
+		var callers sync.WaitGroup
+		for range 4 {
+			callers.Go(func() {
+				for range 20 {
+					_ = Lend(t.Context(), l, kind, func(*pgconn.PgConn) error { time.Sleep(100 * time.Millisecond); return nil })
+				}
+			})
+		}
+		if callers.Wait(); s.logins.Load() != 1 {
+			t.Errorf("they made %d logins", s.logins.Load())
+		}
+	})
+}
+
 func TestAKeptConnectionThatHasGoneSilentIsNotLent(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		first, second := newServer(well, 100*time.Millisecond), newServer(well, time.Millisecond)
-		l, kind := new(Logins), kindAt(t, first, second)
+		l, kind := newProcess(), kindAt(t, first, second)
 		insist(l, kind, time.Second)
 		first.mood.Store(int32(hung))
 		time.Sleep(time.Millisecond)
@@ -211,7 +231,7 @@ func TestManyProcessesLeaveASlowServerTimeForItsLogins(t *testing.T) {
 			began := time.Now()
 			var callers sync.WaitGroup
 			for range processes {
-				l := new(Logins)
+				l := newProcess()
 				for k := range kinds {
 					kind, patience := kindAt(t, servers...), time.Duration(100+random.IntN(5000))*time.Millisecond
 					kind.Name += fmt.Sprint(k)

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -20,28 +21,21 @@ const idleLooks = 10
 // Postgres work: a node that dies or freezes loses it within seconds, and its Copy is still right.
 // A node that waits for its disk has nothing to show in Postgres, so tryDisk is called once a second, and may never return.
 func TryLockCopy(ctx context.Context, db *pg.DB, tryDisk func()) (unlock func(), err error) {
-	stop, stopped, locked := make(chan struct{}), make(chan struct{}), make(chan error, 1)
-	go func() {
-		defer close(stopped)
-		// All the nodes that wait try again and again, which must not cost a login each time.
-		err := pg.WithConn(ctx, db, func(conn *pgx.Conn) error {
-			if err := conn.QueryRow(ctx, lockSQL, pg.CopyLock).Scan(nil, nil); errors.Is(err, pgx.ErrNoRows) {
-				return ErrCopyBusy
-			} else if err != nil {
-				return err
-			}
-			defer pg.UnlockAll(conn)
-			locked <- nil
-			holdLock(db, conn, tryDisk, stop)
-			return nil
-		})
-		if err != nil {
-			locked <- err
+	conn, err := pg.ConnectIf(ctx, db, func(conn *pgx.Conn) error {
+		if tag, err := conn.Exec(ctx, lockSQL, pg.CopyLock); tag.RowsAffected() == 0 {
+			return cmp.Or(err, ErrCopyBusy)
 		}
-	}()
-	if err := <-locked; err != nil {
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
+	stop, stopped := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		defer pg.UnlockAll(conn)
+		holdLock(db, conn, tryDisk, stop)
+	}()
 	return sync.OnceFunc(func() { close(stop); <-stopped }), nil
 }
 

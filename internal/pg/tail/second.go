@@ -29,21 +29,21 @@ var (
 // It reads a temporary copy of the slot, which Postgres drops with the connection, so however its owner ends it keeps
 // no WAL. It mints and ends no epoch, and commits no heartbeat.
 func (s *Source) Second(ctx context.Context, options Options) (_ *Tail, err error) {
-	conn, err := s.db.Connect(ctx, "control", nil)
+	t := &Tail{source: s, db: s.db, options: options, second: true}
+	conn, err := pg.ConnectIf(ctx, s.db, func(conn *pgx.Conn) (err error) {
+		if t.epoch, err = epochs.Read(ctx, s.db, conn); err != nil {
+			return err
+		} else if options.seen(t.epoch.ID) > t.epoch.WALEnd {
+			return pg.Ended(epochs.ReasonForked)
+		} else if err := roomForSecond(ctx, conn); err != nil {
+			return err
+		}
+		return epochs.LockSecond(ctx, s.db, conn)
+	})
 	if err != nil {
 		return nil, err
 	}
-	defer pg.HangUp(conn)
-	t := &Tail{source: s, db: s.db, options: options, second: true}
-	if t.epoch, err = epochs.Read(ctx, s.db, conn); err != nil {
-		return nil, err
-	}
-	if options.seen(t.epoch.ID) > t.epoch.WALEnd {
-		return nil, pg.Ended(epochs.ReasonForked)
-	}
-	if err := roomForSecond(ctx, conn); err != nil {
-		return nil, err
-	}
+	defer pg.UnlockAll(conn)
 	if err := t.takeSlot(ctx, conn); err != nil {
 		return nil, err
 	}

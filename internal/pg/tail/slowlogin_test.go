@@ -2,7 +2,7 @@ package tail_test
 
 import (
 	"context"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,13 +22,12 @@ func TestTheSlotIsTakenThoughALoginOutlastsTheLocksTimeout(t *testing.T) {
 	f.Must(err)
 	slow, err := pg.New(f.URL, harness.Tables("t"), f.DB.Log)
 	f.Must(err)
-	dawdle := sync.OnceFunc(func() { time.Sleep(timeout + time.Second) })
-	slow.Config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
-		shown, err := conn.Exec(ctx, "show idle_session_timeout").ReadAll()
-		if err == nil && string(shown[0].Rows[0][0]) == "0" { // so it is not the lock's own
-			dawdle()
+	var logins atomic.Int64
+	slow.Config.ValidateConnect = func(context.Context, *pgconn.PgConn) error {
+		if logins.Add(1) == 2 { // the first is the lock's own
+			time.Sleep(timeout + time.Second)
 		}
-		return err
+		return nil
 	}
 	f.Use(slow)
 	began := time.Now()
