@@ -82,3 +82,18 @@ func TestAnExcludedColumnStaysSoUnderAnotherNameInACopy(t *testing.T) {
 		t.Error("the excluded column is synced under the name of one that was dropped")
 	}
 }
+
+func TestACopyThatIsRenamedBeforeItsNoteKeepsItsFormerName(t *testing.T) {
+	t.Parallel()
+	f := harness.FollowOwnServer(t, true, jobDDL, harness.Tables("job"))
+	f.Tail.Close()
+	holder := f.Open("select from levada.synced where name = 'job' for no key update")
+	f.Exec("set statement_timeout = '4s'", copyOfJob+"drop table job; alter table shadow rename to job",
+		"alter table job rename to task", "reset statement_timeout")
+	f.GoOn(holder, "rollback")
+	applyNames(f, harness.Tables("task"))
+	f.Exec("create table job (id int primary key)")
+	if asked := applyNames(f, harness.Tables("task", "job")); fmt.Sprint(asked) != "[job]" {
+		t.Errorf("it asks about %v", asked)
+	}
+}

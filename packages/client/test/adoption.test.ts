@@ -53,7 +53,10 @@ async function records() {
 describe.runIf(hasRelease).each<Platform<BrowserTab>>([chromium, firefox])("in $name", (platform) => {
   const { rig, open, load, blank, origin, applied, limitStorage } = setUpDevice(platform);
   let released: string;
-  beforeAll(async () => void (released = await bundleReleased(`import "./test/tab.page.ts"`)));
+  beforeAll(async () => {
+    // Only nodes of an earlier release take that client's writes. The app may be upgraded before them.
+    released = (await bundleReleased(`import "./test/tab.page.ts"`)).replace("protocol: 1,", "$& holds: true,");
+  });
 
   async function loadOld(page: BrowserTab, name: string, cutOff = false) {
     await page.goto(origin());

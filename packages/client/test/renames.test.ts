@@ -8,7 +8,7 @@ import { count, sum } from "../src/aggregates.ts";
 import { createClient, queries } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
 import { codesOf } from "./memos.ts";
-import { bundleReleased, hasRelease } from "./released.ts";
+import { bundleReleased, FORMAT_2, hasRelease } from "./released.ts";
 import { levada } from "./restores.ts";
 import { tokenFor } from "./rig.ts";
 import { startWorld } from "./world.ts";
@@ -335,7 +335,7 @@ test("a node that has yet to hear of a swap does not write by the names that it 
 
 test.runIf(hasRelease)("the last release's client has its writes follow a rename, and wait after a swap", async () => {
   const { rig, schema, offline, migrate, first, asksAbout, reassign } = await startJobs();
-  const script = await bundleReleased(`export * from "./src/index.ts";`, { globalName: "levada" });
+  const script = await bundleReleased(`export * from "./src/index.ts";`, { globalName: "levada" }, FORMAT_2);
   const released: { createClient: typeof createClient } = new Function(`${script}; return levada`)();
   const options = { url: rig.addresses, user: 1, token: tokenFor(1), WebSocket, connectOnServer: true, log() {} };
   const client: any = released.createClient({ ...options, schema } as never);

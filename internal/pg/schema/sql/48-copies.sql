@@ -60,3 +60,15 @@ begin
       join jsonb_array_elements(now->'parts') l on l->'name' = e->'name') common(name, has_moved)
     where has_moved);
 end $$;
+
+-- A copy whose arrival cannot be noted now may be renamed before a tailer sees it. So it is given its original's names at once.
+create or replace function levada.note_passing_copy(of_name text) returns void
+language plpgsql set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off as $$
+begin
+  insert into levada.departed
+  select (shape->>'oid')::oid, jsonb_build_object('names', names || levada.columns_roll(shape), 'place', names->'place')
+  from levada.synced, levada.table_shape(note->'wanted') shape, levada.committed_names(note) names
+  where name = of_name and shape ? 'columns' and shape->'oid' <> names->'oid' and names->'place' = levada.catalog_name()
+    and not exists (select from levada.watched where relation = (shape->>'oid')::oid)
+  on conflict do nothing;
+end $$;

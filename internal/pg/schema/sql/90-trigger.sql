@@ -167,7 +167,7 @@ begin
   select name, case when relations is not null and levada.writers(relations) = writers then now end
   from levada.synced, levada.table_shape(note->'wanted') now
   where name = of_name and levada.migrated(note->'shape', now); -- a lesser change, such as an index, can wait for a tailer
-  perform levada.unpublish_keyless(of_name);
+  perform levada.unpublish_keyless(of_name), levada.note_passing_copy(of_name);
 end $$;
 
 -- Notes a migration of one table in its own transaction, or else leaves the table unnoted. It polls for the locks that
