@@ -23,7 +23,8 @@ function connect(start: Start, storage: "device" | "memory") {
       super(...args);
       this.addEventListener("message", ({ data }) => {
         seen.bytes += 2 + (data.byteLength ?? data.length);
-        if (/"welcome"/.test(data)) seen.node = new URL(this.url).host;
+        if (/"welcome"/.test(typeof data === "string" ? data : new TextDecoder().decode(data.slice(0, 20))))
+          seen.node = new URL(this.url).host;
         if (/session has ended/.test(data)) this.addEventListener("close", () => (seen.closedAt ||= Date.now()));
       });
     }

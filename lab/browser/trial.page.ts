@@ -10,7 +10,9 @@ class WatchedSocket extends WebSocket {
   constructor(...args: ConstructorParameters<typeof WebSocket>) {
     super(...args);
     this.addEventListener("message", ({ data }) => {
-      if (typeof data === "string") return data.includes('"welcome"') && note("welcome", new URL(this.url).host);
+      const text = typeof data === "string" ? data : new TextDecoder().decode(data.slice(0, 20)); // or its first part
+      if (text.includes('"welcome"')) note("welcome", new URL(this.url).host);
+      if (typeof data === "string") return;
       const [kind, flags] = new Uint8Array(data);
       if (kind === 1 && flags! & 64) note("edits"); // a deflated patch is of another kind, and is not counted
     });

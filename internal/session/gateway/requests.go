@@ -23,17 +23,23 @@ const idleBetweenRequests = 75 * time.Second
 
 type connKey struct{}
 
-// newHTTPServer keeps a connection open after an answer only if the handler asks for that.
+// newHTTPServer keeps a connection open after an answer by HTTP/1.1 only if the handler asks for that.
 func (s *Server) newHTTPServer() *http.Server {
+	strangers := new(atomic.Int64)
 	return &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.ProtoMajor == 2 && r.TLS != nil {
+				s.serveStream(w, r)
+				return
+			}
 			w.Header().Set("Connection", "close")
 			s.routes.ServeHTTP(w, r)
 		}),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			ctx = context.WithValue(ctx, requestsKey{}, &requests{conn: tcpOf(conn), strangers: strangers})
 			return context.WithValue(ctx, connKey{}, tcpOf(conn))
 		},
-		MaxHeaderBytes: maxHeaderBytes, IdleTimeout: idleBetweenRequests,
+		MaxHeaderBytes: maxHeaderBytes, IdleTimeout: idleBetweenRequests, HTTP2: http2Config(),
 		ReadTimeout: s.cfg.patience.hello, WriteTimeout: s.cfg.patience.hello,
 		ErrorLog: slog.NewLogLogger(s.cfg.Log.Handler(), slog.LevelDebug),
 	}
@@ -52,12 +58,12 @@ func (s *Server) Handle(pattern string, handler http.Handler) {
 
 // Vouch treats a request's connection as one that has shown a good token, until done is called.
 func (s *Server) Vouch(r *http.Request) (done func()) {
-	conn, ours := r.Context().Value(connKey{}).(*admit.Conn)
-	if !ours {
+	c := requestsOf(r)
+	if c == nil {
 		return func() {}
 	}
-	s.connLimiter.MarkAuthenticated(conn)
-	return func() { s.connLimiter.MarkIdle(conn) }
+	c.change(0, 1, s.connLimiter)
+	return func() { c.change(0, -1, s.connLimiter) }
 }
 
 // Identify checks a token as a hello does. The account is the name under which all that the client takes is charged.

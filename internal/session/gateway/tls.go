@@ -21,7 +21,7 @@ type tlsListener struct {
 
 func newTLSListener(l net.Listener, config *tls.Config, queue *admit.Controller, c *counters) *tlsListener {
 	secure := &tlsListener{Listener: l, config: config.Clone(), queue: queue, counters: c}
-	secure.config.NextProtos = []string{"http/1.1"}  // an HTTP/2 connection cannot be taken over
+	secure.config.NextProtos = []string{"h2", "http/1.1"}
 	secure.config.DynamicRecordSizingDisabled = true // a part of a frame is of no use to a client
 	secure.config.GetConfigForClient = secure.takeTurn
 	return secure
