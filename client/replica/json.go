@@ -98,7 +98,10 @@ func (r Row) writeColumns(o *object) {
 		if c, rest = rest.Next(); !r.has(i) {
 			continue
 		}
-		if o.field(t.Columns[i].Name, t.Type(i), c); o.formerNames {
+		if !r.shadowed(i) {
+			o.field(t.Columns[i].Name, t.Type(i), c)
+		}
+		if o.formerNames {
 			for _, name := range r.otherNames(i) {
 				o.field(name, t.Type(i), c)
 			}
@@ -127,8 +130,8 @@ func (r Row) otherNames(column int) (names []string) {
 			names = append(names, name)
 		}
 	}
-	if names == nil {
-		return nil
+	if names == nil || r.shadowed(column) {
+		return names
 	}
 	all, _ := json.Marshal(append([]string{c.Name}, names...)) // strings always marshal
 	return append(names, asReadPrefix+string(all))

@@ -78,6 +78,11 @@ func (r Row) find(name string) int {
 	return r.query.Table.ColumnCalled(name)
 }
 
+// shadowed reports whether a computed column has taken a stored one's name.
+func (r Row) shadowed(column int) bool {
+	return r.query.Computed != nil && r.find(r.query.Table.Columns[column].Name) != column
+}
+
 func (r Row) has(column int) bool {
 	if c := r.query.Table.Computed(column); c != nil {
 		return !slices.ContainsFunc(c.From, func(from int) bool { return slices.Contains(r.absent, from) })
@@ -106,7 +111,7 @@ func (r Row) Columns() []string {
 		return names
 	}
 	for i, c := range r.query.Table.Columns {
-		if r.has(i) {
+		if r.has(i) && !r.shadowed(i) {
 			names = append(names, c.Name)
 		}
 	}

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,6 +12,8 @@ import (
 	"github.com/levada-sync/levada/internal/ops/config"
 	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/install"
+	"github.com/levada-sync/levada/internal/query/declare"
+	"github.com/levada-sync/levada/internal/row"
 )
 
 // standbyPatience is how long levada apply waits for Postgres's standbys to have the configuration.
@@ -60,7 +64,7 @@ func applyCommand() *cobra.Command {
 				fmt.Printf("Applied the changes to %s. New tables and columns appear once they are backfilled.\n",
 					strings.Join(applied.Tables, ", "))
 			}
-			printRelease(applied.Changes)
+			printRelease(withoutMisfits(applied.Changes, applied.Schema))
 			printUnanswered(applied.Unanswered)
 			return nil
 		},
@@ -74,4 +78,15 @@ func applyCommand() *cobra.Command {
 	addAllColumns(cmd, &allColumns)
 	require(cmd, "upstream")
 	return cmd
+}
+
+// withoutMisfits tells of the kept queries that cannot run on the tables, so that nobody takes those for served.
+func withoutMisfits(c declare.Changes, tables *row.Schema) declare.Changes {
+	for _, k := range c.Kept {
+		if err := k.Misfit(tables); err != nil && !errors.Is(err, row.ErrMigrating) {
+			fmt.Printf("Older apps are refused the former %s, which is kept as %s but does not fit the tables: %v.\n", k.Name(), k.Label, err)
+			c.Dated = slices.DeleteFunc(c.Dated, func(dated declare.Kept) bool { return dated.Label == k.Label })
+		}
+	}
+	return c
 }

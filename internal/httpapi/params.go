@@ -39,6 +39,8 @@ func (q *request) options() *options {
 	return &options{left, err}
 }
 
+func (o *options) clone() *options { return &options{maps.Clone(o.left), o.err} }
+
 func (o *options) fail(format string, args ...any) {
 	if o.err == nil {
 		o.err = badRequest(format, args...)
@@ -118,11 +120,21 @@ func (s *Server) instanceOf(q *request, o *options) (in instance, err error) {
 	signature, err := declared.Signature(name)
 	if errors.Is(err, declare.ErrUndeclared) {
 		return in, protocol.Errorf(protocol.Undeclared, "no query is declared as %.60q: check the name, or run levada apply", name)
+	} else if errors.Is(err, row.ErrMigrating) {
+		return in, protocol.Errorf(protocol.Migrating, "%v", err)
 	} else if err != nil {
 		return in, protocol.Errorf(protocol.BadQuery, "the declaration does not fit the tables: %v", err)
 	}
 	err = s.decodeBody(q, protocol.MaxMessageBytes, func(body json.RawMessage) (err error) {
-		in, err = o.instantiate(signature, body)
+		if in, err = o.clone().instantiate(signature, body); err == nil {
+			return nil
+		}
+		for former := range declared.Former(name) { // an older caller may have other params, or a higher limit
+			if kept, refusal := o.clone().instantiate(former, body); refusal == nil {
+				in = kept
+				return nil
+			}
+		}
 		return err
 	})
 	return in, err

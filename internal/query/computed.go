@@ -53,9 +53,14 @@ func (p *parser) parseComputed(tree any, q *queryTemplate) (*row.Table, error) {
 }
 
 func (p *parser) computedColumn(name string, tree any, t *row.Table) (*row.Computed, error) {
-	if t.Column(name) >= 0 {
-		return nil, fmt.Errorf("%s has a column of that name", t.Name)
-	} else if name == "" || len(name) > maxNameBytes || strings.Contains(name, ".") {
+	// A migration may add a column of that name while older apps live, so the computed one takes its place.
+	if column := t.Column(name); column >= 0 {
+		if p.shadowing = fmt.Errorf("%s has a column of that name", t.Name); slices.Contains(t.Key, column) {
+			return nil, p.shadowing
+		}
+		p.shadowing = fmt.Errorf("computed: %q: %w", name, p.shadowing)
+	}
+	if name == "" || len(name) > maxNameBytes || strings.Contains(name, ".") {
 		return nil, fmt.Errorf("a name has from 1 to %d bytes, and no dot", maxNameBytes)
 	}
 	fields, err := Object(tree, "a computed column", "expr", "zone")

@@ -29,7 +29,8 @@ func withPresentNames(schema *row.Schema, tree any, parent *row.Table) *row.Tabl
 	if fields["via"] != nil {
 		parent = withPresentNames(schema, fields["via"], parent)
 	}
-	r.keys(fields, "on", r.column)
+	stored := renamer{table: r.table}
+	r.keys(fields, "on", stored.column)
 	on, _ := fields["on"].(map[string]any)
 	for child, name := range on {
 		on[child] = renamer{table: parent}.word(name)
@@ -38,7 +39,7 @@ func withPresentNames(schema *row.Schema, tree any, parent *row.Table) *row.Tabl
 		parts, _ := fields[name].(map[string]any)
 		for _, part := range parts {
 			computed, _ := part.(map[string]any)
-			r.expression(computed["expr"])
+			stored.expression(computed["expr"])
 			withPresentNames(schema, part, r.table)
 		}
 	}
@@ -61,10 +62,18 @@ func withPresentNames(schema *row.Schema, tree any, parent *row.Table) *row.Tabl
 func (r renamer) column(name string) string {
 	if computed, _ := r.fields["computed"].(map[string]any); r.table == nil || computed[name] != nil {
 		return name
-	} else if column := r.table.ColumnCalled(name); column >= 0 {
+	} else if column := r.table.ColumnCalled(name); column >= 0 && computed[r.table.Columns[column].Name] == nil {
 		return r.table.Columns[column].Name
 	}
 	return name
+}
+
+// shadowedAs returns the column that a former name stands for, if a computed column has its present name, or else -1.
+func shadowedAs(t *row.Table, name string) int {
+	if column := t.ColumnCalled(name); column >= 0 && row.IsComputed(t.Column(t.Columns[column].Name)) {
+		return column
+	}
+	return -1
 }
 
 // sorted is column for the name in an order or a cursor, which may be a relation's. The relations have today's names by then.

@@ -40,6 +40,8 @@ type Template struct {
 	Tables    []*row.Table // that it names
 	Weight    int          // about its bytes while it is open, apart from its params and its rows
 	NamesZone bool         // a computed column of it takes a time zone
+	// Shadowing is set if a computed column is named like a stored one. That is for older apps, and not to be declared anew.
+	Shadowing error
 
 	root   *queryTemplate
 	stated bool        // see HasStatements
@@ -85,6 +87,7 @@ type parser struct {
 	literals   operandReader
 	computed   int
 	namesZone  bool
+	shadowing  error
 	ranks      []*row.Table
 	binder     *binder // nil unless the computed columns are to get their real numbers
 }
@@ -108,7 +111,7 @@ func Parse(schema *row.Schema, text []byte) (*Template, error) {
 	weight := baseWeight + len(text) + partWeight*(p.tests+p.operands)
 	return &Template{
 		Text: bytes.Clone(text), Params: p.params, Uses: p.uses, Types: p.types, Tables: p.tables, Weight: weight,
-		root: root, stated: p.stated, schema: schema, ranks: p.ranks, NamesZone: p.namesZone,
+		root: root, stated: p.stated, schema: schema, ranks: p.ranks, NamesZone: p.namesZone, Shadowing: p.shadowing,
 	}, nil
 }
 
@@ -370,6 +373,9 @@ func (p *parser) cursor(tree any, q *Query) (*condTemplate, error) {
 func FindColumn(t *row.Table, name any, check func(*row.Type) error) (int, error) {
 	text, _ := name.(string)
 	column := t.Column(text)
+	if column < 0 {
+		column = shadowedAs(t, text)
+	}
 	if column < 0 {
 		return 0, t.Lacks[text].Explain(fmt.Errorf("%s has no synced column %.60q", t.Name, text))
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/sys/textfile"
 )
 
 // PrivateDatabase is a Postgres for a developer who has none, made from the project's SQL.
@@ -74,6 +75,10 @@ func Migrate(ctx context.Context, url, root string) (ran []string, err error) {
 // psqlGuard matches the commands for psql that pg_dump puts around a dump.
 var psqlGuard = regexp.MustCompile(`(?m)^\\(un)?restrict .*$`)
 
+// downPart matches what undoes a migration within its own file, as dbmate, goose, sql-migrate and node-pg-migrate mark that.
+var downPart = regexp.MustCompile(`(?ims)^--\s*(migrate:down|\+goose\s+down|\+migrate\s+down|down\s+migration)\b.*?` +
+	`(\z|^--\s*(?:migrate:up|\+goose\s+up|\+migrate\s+up|up\s+migration)\b)`)
+
 // runOnce runs a file in one transaction with the note that it has run. It has a connection of its own, since a dump
 // changes its session's settings.
 func runOnce(ctx context.Context, url, file string) (isNew bool, err error) {
@@ -103,7 +108,10 @@ func runOnce(ctx context.Context, url, file string) (isNew bool, err error) {
 	case !errors.Is(err, pgx.ErrNoRows):
 		return false, err
 	}
-	sql := psqlGuard.ReplaceAllString(string(text), "")
+	if text, err = textfile.Read(file); err != nil {
+		return false, err
+	}
+	sql := psqlGuard.ReplaceAllString(downPart.ReplaceAllString(string(text), "$2"), "")
 	if _, err := conn.Exec(ctx, sql); err != nil {
 		if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Position > 0 {
 			before := []rune(sql)[:failure.Position-1]

@@ -45,8 +45,8 @@ var (
 		`goose_db_version|SequelizeMeta|databasechangelog(lock)?|__EFMigrationsHistory)$`)
 	// credential matches the columns that no client should get by an oversight.
 	credential = regexp.MustCompile(`(?i)passw(or)?d|(secret|token|api_?key|private_?key)(_?(hash|digest))?$`)
-	// owner matches the columns that usually say whose a row is.
-	owner = regexp.MustCompile(`(?i)^((user|owner|author|person|customer|creator)_?id|owner|created_?by)$`)
+	// owner matches the columns that usually have the id of the user whose row it is. A customer is seldom who signs in.
+	owner = regexp.MustCompile(`(?i)^((user|owner|author|person|creator)_?id|owner|created_?by)$`)
 	// users matches the tables whose own key usually says that.
 	users = regexp.MustCompile(`(?i)^(users?|person|people|profiles?)$`)
 )

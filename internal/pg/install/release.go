@@ -18,6 +18,8 @@ type Applied struct {
 	Tables []string // the names of the app's for which anything did
 	declare.Changes
 	Unanswered schema.Questions // the names that still wait for the operator's word
+	// Schema has the tables with their former names, as kept queries will find them. It is nil if none is kept.
+	Schema *row.Schema
 }
 
 // Reassign is the operator's word that every app and every queued write which uses a name may reach the name's new owner.
@@ -94,6 +96,12 @@ func StoreTables(
 	batch.Queue(outdateStartsSQL)
 	if err = conn.SendBatch(ctx, &batch).Close(); err == nil {
 		a.Unanswered, err = Unanswered(ctx, conn)
+	}
+	if err == nil && len(a.Kept) > 0 {
+		var notes []schema.Note
+		if notes, err = schema.ReadNotes(ctx, conn); err == nil {
+			a.Schema = schema.FirstState(notes).Schema
+		}
 	}
 	return a, err
 }

@@ -89,14 +89,18 @@ func answerOf(q *query.Query) *Answer {
 	if q.Aggregate != nil {
 		return a
 	}
+	hide := func(name string) {
+		if i := slices.IndexFunc(a.Fields, func(f Field) bool { return f.Name == name }); i >= 0 {
+			a.Fields, a.Whole = slices.Delete(a.Fields, i, i+1), false
+		}
+	}
 	for _, column := range q.Computed {
+		hide(t.ColumnAt(column).Name)
 		a.Fields = append(a.Fields, Field{Column: t.ColumnAt(column), Computed: true})
 	}
 	for _, related := range q.Related {
 		a.Relations = append(a.Relations, relationOf(related))
-		if i := slices.IndexFunc(a.Fields, func(f Field) bool { return f.Name == related.Name }); i >= 0 { // which it hides
-			a.Fields, a.Whole = slices.Delete(a.Fields, i, i+1), false
-		}
+		hide(related.Name)
 	}
 	return a
 }

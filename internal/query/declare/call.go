@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -278,15 +279,36 @@ func (s *Set) Signature(name string) (*Signature, error) {
 	if text == nil {
 		return nil, ErrUndeclared
 	}
+	signature, err := newSignature(s.schema, text)
+	if err == nil {
+		s.byName.Store(name, signature)
+	}
+	return signature, err
+}
+
+// Former yields the kept declarations of a name that fit the schema, the latest first.
+func (s *Set) Former(name string) iter.Seq[*Signature] {
+	return func(yield func(*Signature) bool) {
+		for _, k := range slices.Backward(KeptIn(s.schema.KeptQueries)) {
+			if k.Name() != name {
+				continue
+			} else if signature, err := s.Signature(k.Label); err == nil && !yield(signature) {
+				return
+			}
+		}
+	}
+}
+
+func newSignature(schema *row.Schema, text json.RawMessage) (*Signature, error) {
 	tree, o, err := readOutline(text)
 	if err != nil {
 		return nil, err
 	}
-	template, err := parseWhole(s.schema, tree, 0)
+	template, err := parseWhole(schema, tree, 0)
 	if err != nil {
 		return nil, err
 	}
-	signature := &Signature{Text: text, Outline: o, schema: s.schema}
+	signature := &Signature{Text: text, Outline: o, schema: schema}
 	for i, filter := range o.Filters {
 		tree, _ := decode(filter) // it has been written from a tree
 		if !slices.ContainsFunc(paramsIn(tree, true), func(name string) bool { return !slices.Contains(o.required, name) }) {
@@ -300,7 +322,6 @@ func (s *Set) Signature(name string) (*Signature, error) {
 			})
 		}
 	}
-	s.byName.Store(name, signature)
 	return signature, nil
 }
 

@@ -44,6 +44,8 @@ func instancesOf(schema *row.Schema, name string, tree any) ([]Instance, error) 
 			template, err := query.Parse(schema, query.WithAssertions([]byte(text)))
 			if err != nil {
 				return nil, err
+			} else if template.Shadowing != nil {
+				return nil, template.Shadowing
 			}
 			instances = append(instances, Instance{name, []byte(text), template, i > 0})
 		}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/levada-sync/levada/internal/row"
 )
 
 // A phone may be offline for months, so no silence shows that a declaration is unused. One that a release changes or removes
@@ -67,14 +69,20 @@ func (r Release) Plan(inForce map[string]json.RawMessage, kept []Kept, next map[
 	var undecided Undecided
 	covering := newSet(nil, newTexts([]byte(canonical(next))))
 	decide := func(k Kept, name string, redate bool) {
+		covered := covering.covers(k.Query)
 		switch {
-		case covering.covers(k.Query):
+		case covered && takesCallsOf(next[k.Name()], k.Query):
 		case r.WithdrawAll || slices.Contains(r.Withdraw, name):
 			c.Withdrawn = append(c.Withdrawn, name)
 		case !redate:
 			c.Kept = append(c.Kept, k)
+		case r.KeepUntil.IsZero() && covered: // only its URL is at stake, and to keep that shows no further row
+			k.Until = now.Add(UsualKeeping).Unix()
+			c.Kept, c.Dated = append(c.Kept, k), append(c.Dated, k)
 		case r.KeepUntil.IsZero():
 			undecided = append(undecided, name)
+		case covered && !r.KeepUntil.After(now):
+			c.Withdrawn = append(c.Withdrawn, name)
 		default:
 			k.Until = r.KeepUntil.Unix()
 			c.Kept, c.Dated = append(c.Kept, k), append(c.Dated, k)
@@ -96,10 +104,31 @@ func (r Release) Plan(inForce map[string]json.RawMessage, kept []Kept, next map[
 	}
 	if undecided != nil {
 		return c, undecided
-	} else if c.Dated != nil && !r.KeepUntil.After(now) {
+	} else if c.Dated != nil && c.Dated[0].Until <= now.Unix() {
 		return c, fmt.Errorf("%s has passed: give a later date to keep %s until", c.Dated[0].End(), c.Dated[0].Name())
 	}
 	return c, nil
+}
+
+// takesCallsOf reports whether a declaration, which may be nil, has the instances of a former one under the same params.
+// Callers by HTTP know only those and the name.
+func takesCallsOf(declaration, former json.RawMessage) bool {
+	was, err := OutlineOf(former)
+	if err != nil {
+		return true // it has none
+	}
+	is, err := OutlineOf(declaration)
+	within := func(some, all []string) bool {
+		return !slices.ContainsFunc(some, func(name string) bool { return !slices.Contains(all, name) })
+	}
+	alone := newSet(nil, newTexts([]byte(canonical(map[string]json.RawMessage{"": declaration}))))
+	return err == nil && within(was.names, is.names) && within(is.required, was.required) && alone.covers(former)
+}
+
+// Misfit returns why no node can run a kept query on a schema, or nil.
+func (k Kept) Misfit(schema *row.Schema) error {
+	_, err := newSignature(schema, k.Query)
+	return err
 }
 
 // covers reports whether one of the Set's declarations has every instance that another declaration has, whatever its name.

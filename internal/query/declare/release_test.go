@@ -14,7 +14,8 @@ func named(name, fields string) map[string]json.RawMessage {
 
 func TestAnEditIsAWithdrawalUnlessItKeepsEveryInstance(t *testing.T) {
 	const optional, related = `{'optional': ['b', '=', $y]}`, `'related': {'u': {'from': 'u', 'on': {'t': 'id'}`
-	for _, c := range []struct {
+	otherParams := []int{3, 4, 5, 6, 8}
+	for i, c := range []struct {
 		narrow, wide string
 	}{
 		{`'limit': 10`, `'limit': 20`},
@@ -31,10 +32,16 @@ func TestAnEditIsAWithdrawalUnlessItKeepsEveryInstance(t *testing.T) {
 		{`'order': [['a', 'asc']]`, `'orders': [[['a', 'asc']], [['b', 'asc']]]`},
 		{related + `, 'limit': 1}}`, related + `}}`},
 	} {
-		if changes, err := (Release{}).Plan(named("q", c.narrow), nil, named("other", c.wide), time.Now()); err != nil || changes.Kept != nil {
+		changes, err := Release{}.Plan(named("q", c.narrow), nil, named("other", c.wide), time.Now())
+		if err != nil || len(changes.Kept) != 1 {
+			t.Errorf("%s to %s under another name gave %v, %v", c.narrow, c.wide, changes, err)
+		}
+		// The former one is needed only by a URL that has other params.
+		changes, err = Release{}.Plan(named("q", c.narrow), nil, named("q", c.wide), time.Now())
+		if err != nil || (changes.Kept != nil) != slices.Contains(otherParams, i) {
 			t.Errorf("%s to %s gave %v, %v", c.narrow, c.wide, changes, err)
 		}
-		_, err := Release{}.Plan(named("q", c.wide), nil, named("q", c.narrow), time.Now())
+		_, err = Release{}.Plan(named("q", c.wide), nil, named("q", c.narrow), time.Now())
 		if names, _ := errors.AsType[Undecided](err); !slices.Equal(names, Undecided{"q"}) {
 			t.Errorf("%s to %s gave %v", c.wide, c.narrow, err)
 		}

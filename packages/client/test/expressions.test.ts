@@ -128,7 +128,7 @@ test("what does not fit, or is past a limit, is refused with the reason", async 
     [sale.compute("x", month(col("soldAt"))), /time zone/],
     [sale.compute("x", deep as typeof amount), /over 32/],
     [sale.compute("x", plus(col("price"), "9".repeat(101))), /over 100 characters/],
-    [sale.compute("price", amount), /has a column of that name/],
+    [sale.compute("price", amount), /cannot be called "price"/],
   ]);
   for (const [query, reason] of reasons) await expect(async () => client.fetch(query)).rejects.toThrow(reason);
 });

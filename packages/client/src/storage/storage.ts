@@ -39,6 +39,8 @@ export interface GroupState {
   position: Inspection["position"];
   /** Empty until the first patch. */
   schemaId: string;
+  /** Names the schema of the app that had the last patch. To any other app, the rows' layout may just be old. */
+  syncedBy?: number;
   digest: number;
   /** Those that the rows follow, as JSON. */
   claims: string;

@@ -39,13 +39,15 @@ export function digestsOf(schema: Schema): string {
   return digests.get(schema)!;
 }
 
+export const appOf = (schema: Schema): number => hashOf(digestsOf(schema));
+
 /** Tabs may have different versions of the app. */
 export const isOf = (schema: Schema, comparison: Comparison | undefined): comparison is Comparison =>
-  !!comparison && comparison.app === hashOf(digestsOf(schema));
+  !!comparison && comparison.app === appOf(schema);
 
 export function comparisonOf(schema: Schema, { id, schema: differing, missing = [] }: Compared): Comparison {
   const gone = Object.keys(schema).find((name) => missing.includes(hashOf(sqlTable(schema, name)) >>> 0));
   const tables = new Replica(JSON.stringify(differing), schema).tables.map(({ layout }) => layout);
   const misfit = gone ? findMisfit({ [gone]: schema[gone]! }, [], false) : findMisfit(schema, tables, true);
-  return { whole: id, app: hashOf(digestsOf(schema)), misfit };
+  return { whole: id, app: appOf(schema), misfit };
 }

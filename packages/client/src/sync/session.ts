@@ -10,7 +10,7 @@ import type { Commit, GroupState } from "../storage/storage.ts";
 import { inSlices } from "../slices.ts";
 import { Ahead } from "./ahead.ts";
 import { applyRows } from "./apply.ts";
-import { comparisonOf, digestsOf, isOf } from "./compare.ts";
+import { appOf, comparisonOf, digestsOf, isOf } from "./compare.ts";
 import { newLink } from "./link.ts";
 import type { NodeError, NodeMessage, Welcome } from "./messages.ts";
 import { newOutbox } from "./outbox.ts";
@@ -340,6 +340,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     else if (bytes > 0) changes.push(change);
     if (patch.first) {
       if (!link.online) onlineFrom = state.commits + 1;
+      if (!config.once) state.syncedBy = appOf(config.schema);
       link.markLive();
       tellSeatsLive();
       if (earlyWrites !== "sent") outbox.restart();

@@ -6,7 +6,7 @@ import type { FailedWrite, Problem, Status } from "../api.ts";
 import type { App } from "./app.ts";
 import { contentsOf, guess, nameOf, type Guessable, type WriteBody } from "../write/guess.ts";
 import { callEach, differ, firstToHear, listen, liveRecord } from "../live.ts";
-import { isOf } from "../sync/compare.ts";
+import { appOf, isOf } from "../sync/compare.ts";
 import { findMisfit, guessLayout, type Change } from "../replica/layout.ts";
 import type { Claims } from "../write/mutators.ts";
 import { parseClaims } from "../replica/literal.ts";
@@ -97,6 +97,7 @@ export class Screen {
   readonly #app: App;
   /** How the rows' layout fits the app. */
   #fit: { subset?: boolean; misfit?: string | undefined } = {};
+  #firstStep: number | undefined;
   /** The key of a query that was refused as undeclared, by these verdicts or earlier ones. */
   #undeclared: { verdicts?: object; key?: string | undefined } = {};
   readonly #floor = newFloor(this);
@@ -215,7 +216,11 @@ export class Screen {
   #showMisfit(): void {
     const [{ comparison }, { outdated }] = [this.state, this.status.current];
     const ofOthers = this.#fit.subset && comparison?.misfit && isOf(this.#app.schema, comparison) && comparison.misfit;
-    const misfit = this.#fit.misfit ?? ofOthers;
+    // Stored rows may be older than the app, until a node has updated them during this run or for this build.
+    this.#firstStep ??= this.state.position.step;
+    const isCurrent = () =>
+      this.state.position.step !== this.#firstStep || this.state.syncedBy === appOf(this.#app.schema);
+    const misfit = (this.#fit.misfit && isCurrent() && this.#fit.misfit) || ofOthers;
     const message = `update the app: ${misfit}`;
     if (misfit && outdated?.message !== message) this.status.set({ outdated: { code: "old_schema", message } });
     else if (!misfit && outdated?.code === "old_schema") this.status.set({ outdated: undefined });

@@ -171,6 +171,7 @@ function valueOf(list: List, row: Row, gone: Gone): object {
     ),
     ...related.map(([name], i) => [name, entry.answers[i]] as const),
   ]);
+  for (const [name, { column }] of computed) if (row.lacks(column)) delete value[name];
   for (const [name] of related) noteShadow(table, row, value, name);
   return (entry.value = table.madeOf(row, value));
 }
