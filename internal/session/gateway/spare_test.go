@@ -32,7 +32,7 @@ func (s *pulseSource) watchedBy(t *testing.T, test func(*testing.T, *rig), tune 
 	})...)
 }
 
-type pulseSource struct{ dead, late atomic.Bool }
+type pulseSource struct{ dead, late, deaf atomic.Bool }
 
 func (s *pulseSource) kill() { s.dead.Store(true) }
 
@@ -42,7 +42,8 @@ func (s *pulseSource) RoundTrip(r *http.Request) (*http.Response, error) {
 	go func() {
 		for err := error(nil); err == nil && pause(r.Context(), 200*time.Millisecond); {
 			if !s.dead.Load() {
-				_, err = fmt.Fprintf(pulses, `{"room":true,"late":%v}`+"\n", s.late.Load())
+				lost := map[bool]string{true: `"self"`}[s.deaf.Load()]
+				_, err = fmt.Fprintf(pulses, `{"room":true,"late":%v,"lost":[%s]}`+"\n", s.late.Load(), lost)
 			}
 		}
 	}()
@@ -178,6 +179,20 @@ func TestAWatchedClientRestsUntilItSpeaksOrItsWatcherDies(t *testing.T) {
 		want(3000, 1800*time.Millisecond) // with no other node, it needs no quick heartbeats either
 		if time.Sleep(time.Minute); r.Stats()["spares_invited"] != 1 {
 			t.Errorf("with no node to go to: %v", r.Stats())
+		}
+	})
+}
+
+func TestAClientDoesNotRestOnceItsWatcherHasLostItsNode(t *testing.T) {
+	pulses := new(pulseSource)
+	pulses.watchedBy(t, func(t *testing.T, r *rig) {
+		p, _ := r.invited(1)
+		p.send(&protocol.Watched{By: "peer"})
+		rest := expect[*protocol.Beat](p).RestMS
+		pulses.deaf.Store(true)
+		var next *protocol.Beat
+		if took := elapsed(func() { next = expect[*protocol.Beat](p) }); rest == 0 || next.RestMS != 0 || took > time.Second {
+			t.Errorf("%v into a rest of %d ms came %+v", took, rest, next)
 		}
 	})
 }

@@ -44,7 +44,7 @@ func (c *Cover) Answer(by *watch.Peer) {
 }
 
 // Watched reports whether another node would tell the client of this one's death.
-func (c *Cover) Watched() bool { return c.by.Load().Alive() }
+func (c *Cover) Watched() bool { return c.by.Load().Watches() }
 
 // Client is one of a node's own.
 type Client interface {
@@ -89,7 +89,7 @@ func (in *Inviter[C]) review(all []C) (due []C) {
 		by, since := c.by.Load(), time.Duration(c.since.Load())
 		switch {
 		case since == 0:
-		case by.Alive():
+		case by.Watches():
 			if watched++; now-since > provenBeats*in.Beat && c.tries.Load() > 0 {
 				c.tries.Store(0)
 			}

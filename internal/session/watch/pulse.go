@@ -26,6 +26,7 @@ const mostStreams, leastGap = 512, 10 * time.Millisecond
 type pulse struct {
 	Status
 	Hears []string `json:"hears,omitempty"` // the nodes that have not missed a pulse
+	Lost  []string `json:"lost,omitempty"`  // those that it has ceased to hear of
 }
 
 // ServeHTTP sends pulses to a node that knows this one's id, for as long as that listens.

@@ -20,6 +20,7 @@ import (
 	"encoding/json"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,6 +65,7 @@ type Peer struct {
 	ID string
 
 	alive, silent atomic.Bool // neither, while the watcher cannot tell
+	lostUs        atomic.Bool // it says that it no longer hears of the watcher's own node
 
 	// The Watcher's lock guards these. Times are on its clock.
 	near       bool // it is on the watcher's machine
@@ -82,7 +84,11 @@ type Peer struct {
 // Alive reports whether the node has been heard of lately. The receiver may be nil.
 func (p *Peer) Alive() bool { return p != nil && p.alive.Load() }
 
-// Silent reports whether it has not, through no fault of the watcher's. The receiver may be nil.
+// Watches reports whether the node would raise an alarm if this one fell silent now. It raises no second one while it takes
+// this one for silent already, as when only its own path here has broken. The receiver may be nil.
+func (p *Peer) Watches() bool { return p.Alive() && !p.lostUs.Load() }
+
+// Silent reports whether the node has not been heard of lately, through no fault of the watcher's. The receiver may be nil.
 func (p *Peer) Silent() bool { return p != nil && p.silent.Load() }
 
 // Watcher is one node's view of the others.
@@ -148,7 +154,7 @@ func (w *Watcher) HasRoom() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	anyFar := w.countAlive(isFar) > 0
-	return w.countAlive(func(p *Peer) bool { return p.status.Room && p.near != anyFar }) > 0 &&
+	return w.countAlive(func(p *Peer) bool { return p.status.Room && p.Watches() && p.near != anyFar }) > 0 &&
 		4*w.countAlive(func(p *Peer) bool { return p.status.Crowd }) <= w.countAlive(func(*Peer) bool { return true })
 }
 
@@ -252,6 +258,7 @@ func (w *Watcher) take(from *Peer, said pulse, conn net.Conn) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	from.status, from.heard, from.known, from.conn = said.Status, w.clock, w.clock, conn
+	from.lostUs.Store(slices.Contains(said.Lost, w.cfg.Self))
 	for _, id := range said.Hears {
 		if p := w.peers[id]; p != nil {
 			p.known = max(p.known, w.clock-w.pulses(stalledPulses+1)) // the oldest that this word can be
@@ -266,6 +273,8 @@ func (w *Watcher) say() {
 	for id, p := range w.peers {
 		if w.hears(p) {
 			said.Hears = append(said.Hears, id)
+		} else if p.heard > 0 && !p.Alive() {
+			said.Lost = append(said.Lost, id)
 		}
 	}
 	w.mu.Unlock()

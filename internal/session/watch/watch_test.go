@@ -202,6 +202,21 @@ func TestOnlyANodeThatWasNeverReachedIsReported(t *testing.T) {
 	})
 }
 
+func TestANodeCountsOnNoWatcherThatTakesItForSilent(t *testing.T) {
+	simulated(t, "a1 b1 c1", func(t *testing.T, c *cluster) {
+		w := c.nodes["a1"]
+		for _, step := range []struct {
+			deaf    string
+			watched bool
+		}{{"b1", true}, {"b1 c1", false}, {"", true}} {
+			c.setCut(func(from, to string) bool { return from == "a1" && strings.Contains(step.deaf, to) })
+			if time.Sleep(3 * beat); w.Peer("b1").Watches() != step.watched || w.HasRoom() != step.watched {
+				t.Errorf("while %q do not hear it, it counts on their alarms: %v", step.deaf, !step.watched)
+			}
+		}
+	})
+}
+
 func TestNoClientWaitsForANodeThatOnlyOthersHear(t *testing.T) {
 	simulated(t, "a1 b1 c1", func(t *testing.T, c *cluster) {
 		c.nodes["b1"].status.Store(&Status{Late: true})
