@@ -93,6 +93,15 @@ func (s *Conn) RoundTrip() (time.Duration, bool) {
 	return least, info.Unacked <= 1 && info.Retransmits == 0 && least <= usual && usual-least <= promptWithin
 }
 
+// SilentFor returns how long ago, at least, the kernel last received input.
+func (s *Conn) SilentFor() time.Duration {
+	const coarsestTick = 10 * time.Millisecond
+	if info := s.established(); info != nil {
+		return max(time.Duration(info.Last_data_recv)*time.Millisecond-coarsestTick, 0)
+	}
+	return 0
+}
+
 // Acknowledged counts a connection that has ended too. When many clients leave at once, the link is not to blame.
 func (s *Conn) Acknowledged() bool {
 	info := s.established()

@@ -11,6 +11,8 @@ import (
 func (*Conn) RoundTrip() (time.Duration, bool) { return 0, false }
 func (*Conn) Acknowledged() bool               { return false }
 
+func (*Conn) SilentFor() time.Duration { return 0 }
+
 func (*Conn) BearWithFullWindow() {}
 
 func EndIfPeerDies(syscall.Conn) {}

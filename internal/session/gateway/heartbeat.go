@@ -139,9 +139,6 @@ func (c *session) behind() time.Duration {
 }
 
 func (l *heartbeatLoop) beat(c *session) {
-	if l.isLate() {
-		c.reader.input.wakeIfUnread()
-	}
 	c.review()
 	c.sendHeartbeat()
 }

@@ -31,7 +31,9 @@ type input struct {
 	peeked   int           // bytes so far, taken or not, that peekLast has seen
 	heard    []arrivalMark // from reading ahead, oldest first
 	doing    atomic.Int32
-	moved    atomic.Bool // bytes have been taken since this was last cleared
+	// The uptimes at which the session last had nothing left to read, and by which input had come that a later look found unheard.
+	caughtUp, unheardAt atomic.Int64
+	moved               atomic.Bool // bytes have been taken since this was last cleared
 }
 
 func (in *input) Read(p []byte) (int, error) {
@@ -67,18 +69,32 @@ func (in *input) rest() (over func()) {
 	began := time.Now()
 	in.doing.Store(resting)
 	return func() {
+		in.caughtUp.Store(int64(uptime()))
 		if in.doing.Store(handling); !in.deadline.IsZero() {
 			in.deadline = in.deadline.Add(time.Since(began))
 		}
 	}
 }
 
-// wakeIfUnread has the session read what its client has sent, since a starved runtime looks at its timers long before its
-// sockets. Any goroutine may call it.
-func (in *input) wakeIfUnread() {
-	if in.doing.Load() == listening && in.socket.Conn.InputWaits() {
-		in.socket.Wake()
+// look notes input that has yet to be handled through no fault of the client's. Any goroutine may call it. A starved runtime
+// looks at its timers long before its sockets, so this also wakes the session.
+func (in *input) look() {
+	came, doing := uptime(), in.doing.Load() // first, in case the goroutine then stands still
+	if doing == resting || doing == listening && !in.socket.Conn.InputWaits() {
+		return
 	}
+	if in.unheardFor() == 0 {
+		in.unheardAt.Store(int64(came - in.socket.Conn.SilentFor()))
+	}
+	in.socket.Wake()
+}
+
+// unheardFor returns for how long the session has not caught up with its input, as far as looks have found.
+func (in *input) unheardFor() time.Duration {
+	if at := in.unheardAt.Load(); at > in.caughtUp.Load() && in.doing.Load() != resting {
+		return uptime() - time.Duration(at)
+	}
+	return 0
 }
 
 // buffered reports whether wait would return at once.
@@ -109,6 +125,7 @@ func (in *input) readConn() {
 	if in.buffer == nil {
 		in.buffer = inputPool.Get().(*[wire.ReadBytes]byte)
 	}
+	in.caughtUp.Store(int64(uptime()))
 	var n int
 	n, in.err = in.socket.Conn.Read(in.buffer[:])
 	in.unread = in.buffer[:n]
@@ -118,9 +135,11 @@ func (in *input) readDirect(fd uintptr) (ready bool) {
 	if in.buffer == nil {
 		in.buffer = inputPool.Get().(*[wire.ReadBytes]byte)
 	}
+	began := uptime()
 	n, ready := in.socket.Conn.ReadNow(fd, in.buffer[:])
 	in.unread = in.buffer[:n]
 	if !ready {
+		in.caughtUp.Store(int64(began))
 		in.release()
 	} else if n == 0 {
 		in.err = io.EOF

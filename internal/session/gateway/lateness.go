@@ -14,7 +14,7 @@ const (
 	lateFor   = time.Second
 
 	// A client whose closed query is still synced so long after its grace period is let go, which ends the query too.
-	mostOverdue = 3 * time.Second
+	mostOverdue = 2 * time.Second
 )
 
 var errStarved = admit.Overloaded(admit.LeastRetry, "this node gets too little processor time to drop a closed query")
@@ -42,13 +42,33 @@ func (p *punctuality) late(now time.Duration) bool {
 
 func (s *Server) isLate() bool { return s.punctuality.late(uptime()) }
 
+// closeQueries counts their grace period from when the message came, which on a starved node may be seconds before it was read.
+// The kernel knows only when the last input came. If that leaves it too far in doubt, the client is let go.
+func (c *session) closeQueries(ids []uint32, read time.Time) error {
+	heard := time.Now().Add(-c.socket.Conn.SilentFor())
+	if read.Before(heard) {
+		heard = read
+	}
+	if c.reader.input.unheardFor()-time.Since(heard) > mostOverdue {
+		return errStarved
+	}
+	c.group.Close(ids, heard)
+	return nil
+}
+
 // review comes before a frame of a node that may be starved or stuck. Such a node can still send frames, by which its client
-// stays, while it fails to drop a closed query. Nothing else is a reason to close a socket for the node's own slowness.
+// stays, while it fails to drop a closed query, or to read the message that closes one. Nothing else is a reason to close a socket
+// for the node's own slowness.
 func (c *session) review() {
-	if !c.joined.Load() || !c.group.Overdue(mostOverdue) {
+	s, in := c.server, &c.reader.input
+	if !c.joined.Load() {
 		return
 	}
-	if s := c.server; s.ShortOfTime() || s.cfg.Engine.State().Stuck {
+	if s.isLate() {
+		in.look()
+	}
+	owes := c.group.Overdue(mostOverdue) || in.unheardFor() > s.cfg.Grace+mostOverdue
+	if owes && (s.ShortOfTime() || s.cfg.Engine.State().Stuck) {
 		c.socket.CloseIfFree(errStarved)
 	}
 }

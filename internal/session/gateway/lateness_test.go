@@ -47,7 +47,7 @@ func (r *rig) served(user int) (*peer, *joined) {
 	return p, g
 }
 
-// The node is late throughout, and takes a minute to handle a message.
+// The node is late throughout, and takes all of a grace period to handle a message.
 func TestASlowNodeDoesNotFallSilentToItsClients(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		p, g := r.served(1)
@@ -56,13 +56,17 @@ func TestASlowNodeDoesNotFallSilentToItsClients(t *testing.T) {
 		g.mu.Unlock()
 		p.send(&protocol.Token{Token: helloOf(1).Token})
 		g.awaitCalls(t, 1)
-		for began := time.Now(); time.Since(began) < time.Minute; {
+		for began := time.Now(); time.Since(began) < r.cfg.Grace-r.cfg.Beat; {
 			if silence := elapsed(func() { expect[*protocol.Beat](p) }); silence > r.cfg.Beat*16/10 {
 				t.Fatalf("the client heard nothing for %v", silence)
 			}
 		}
 		if !r.isLate() {
 			t.Error("the node does not say that it is late")
+		}
+		// A close may lie behind that message, and its drop would by now be overdue.
+		if took := elapsed(func() { skipTo[*protocol.Error](p) }); took > 4*r.cfg.Beat {
+			t.Errorf("the client was let go only after %v more", took)
 		}
 	}, usualBeat, withSlowLoop(func() { time.Sleep(40 * time.Millisecond) }))
 }
@@ -82,6 +86,19 @@ func TestAStarvedNodeLetsGoOnlyTheClientThatItOwesADrop(t *testing.T) {
 			}
 		}, usualBeat)
 	}
+}
+
+func TestAClientIsLetGoIfNobodyKnowsWhenItsCloseCame(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		p, g := r.served(1)
+		c := g.Socket.(*socket).session
+		time.Sleep(time.Second)
+		c.reader.input.unheardAt.Store(int64(uptime()))
+		time.Sleep(mostOverdue + time.Millisecond)
+		if p.send(&protocol.Close{IDs: []uint32{1}}); *skipTo[*protocol.Error](p) != *errStarved {
+			t.Error("it was told something else")
+		}
+	}, usualBeat)
 }
 
 // The heartbeat loop stands still, while the senders go on.

@@ -229,7 +229,7 @@ func (c *session) handle(text []byte, heard time.Time) error {
 	case *protocol.Open:
 		c.group.Open(m.Queries)
 	case *protocol.Close:
-		c.group.Close(m.IDs, heard)
+		return c.closeQueries(m.IDs, heard)
 	case *protocol.Write:
 		if !c.credentials.holds {
 			return errCannotHold
