@@ -140,7 +140,16 @@ func neighbours(t *row.Type, value row.Cell) [][]byte {
 		start = bytes.ToValidUTF8(start, nil)
 		return [][]byte{t.AppendJSON(nil, start), t.AppendJSON(nil, utf8.AppendRune(start, utf8.MaxRune))}
 	case row.Bytes:
-		return [][]byte{t.AppendJSON(nil, start), t.AppendJSON(nil, append(start, bytes.Repeat([]byte{0xff}, keptBytes)...))}
+		above, lesser := []byte("null"), -1 // no short value is above one that has only the greatest byte
+		for i, b := range value[:min(len(value), keptBytes+1)] {
+			if b != 0xff {
+				lesser = i
+			}
+		}
+		if lesser >= 0 {
+			above = t.AppendJSON(nil, append(bytes.Clone(value[:lesser]), 0xff))
+		}
+		return [][]byte{t.AppendJSON(nil, start), above}
 	case row.Numeric:
 		unsigned, negative := strings.CutPrefix(string(value), "-")
 		whole, fraction, _ := strings.Cut(unsigned, ".")

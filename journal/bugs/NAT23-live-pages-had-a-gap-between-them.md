@@ -1,4 +1,4 @@
-# NAT23. Live pages in Dart and Kotlin can miss a row (open)
+# NAT23. Live pages in Dart and Kotlin could miss a row
 
 **Found by.** A trial of the native core, and again an independent tester of it.
 
@@ -6,7 +6,7 @@
 
 **Cause.** Each page kept its limit, so a row that was pushed out of one did not enter the next.
 
-**Fix.** None yet.
+**Fix.** One watch owns its pages, as in TypeScript. `loadMore` fixes the last page between two cursors and opens the next. The app keeps the list as it was until a node has answered both.
 
 **What failed.** The core took a query that began after a page's row for that page's successor, and showed the page as far as that cursor, with no limit. Two independent testers broke that within minutes:
 
@@ -15,8 +15,8 @@
 - A Kotlin app that derives the second page from the first's results looped without end.
 - Pages that were watched anew, as after a return from the background, had the gap again.
 
-Those were worse than the gap, so we undid it. The link between pages was a guess. The fix is one watch that owns all of its pages, as in TypeScript, and that needs a new call in each package.
+Those were worse than the gap, so we undid it. The link between pages was a guess.
 
-**Tests.** `TestLivePagesMissNoRowThatAnInsertHasMoved` is expected to fail. `TestAQueryThatBeginsInsideAPageLeavesThatPageAlone` guards against the failed fix.
+**Tests.** `TestAListThatHasGrownMissesNoRowThatAChangeHasMoved`, and the tests of both packages. `TestAQueryThatBeginsInsideAPageLeavesThatPageAlone` guards against the failed fix.
 
-**Cost.** None.
+**Cost.** An app must change to `loadMore`. Two watches stay two queries, each with its limit.

@@ -26,18 +26,24 @@ type relay struct {
 
 // relayed is a result that the host has been told.
 type relayed struct {
-	of *client.Query
+	of []*client.Query
 	in *client.Snapshot
+}
+
+func (r relayed) hand() {
+	for _, part := range r.of {
+		part.Handed(r.in)
+	}
 }
 
 // appendRelayed adds the fields of a result's event that conditions need.
 func (q *shownQuery) appendRelayed(dst []byte, now *client.Snapshot) []byte {
 	if !q.confirms {
-		q.shown().Handed(now)
+		relayed{q.parts(), now}.hand()
 		return dst
 	}
 	q.told++
-	q.unconfirmed = append(slices.Delete(q.unconfirmed, 0, max(len(q.unconfirmed)+1-mostUnconfirmed, 0)), relayed{q.shown(), now})
+	q.unconfirmed = append(slices.Delete(q.unconfirmed, 0, max(len(q.unconfirmed)+1-mostUnconfirmed, 0)), relayed{q.parts(), now})
 	if dst = fmt.Appendf(dst, `,"result":%d`, q.told); now.Pending > 0 {
 		dst = fmt.Appendf(dst, `,"pending":[%d,%d]`, now.Shown.After, now.Shown.Last)
 	}
@@ -52,7 +58,7 @@ func (s *session) handed(r struct {
 	if q := s.queries[r.Query]; q != nil && q.confirmed < r.Result && r.Result <= q.told {
 		q.confirmed = r.Result
 		if at := len(q.unconfirmed) - 1 - (q.told - r.Result); at >= 0 {
-			q.unconfirmed[at].of.Handed(q.unconfirmed[at].in)
+			q.unconfirmed[at].hand()
 			q.unconfirmed = slices.Delete(q.unconfirmed, 0, at+1)
 		} else {
 			q.shown().Missed()

@@ -49,7 +49,7 @@ func (s *session) events() ready {
 	add := func(event any) { list = append(separate(), encode(event)...) }
 	addResults := func(at *client.Snapshot) {
 		for _, id := range slices.Sorted(maps.Keys(s.queries)) {
-			if result, open := at.Results[s.queries[id].shown().ID()]; open && s.queries[id].isBehind(result) {
+			if s.queries[id].isBehind(at) {
 				list = s.appendResult(separate(), s.queries[id], at)
 			}
 		}

@@ -32,6 +32,8 @@ type page struct {
 	// If end is set, the host is shown the query that is bounded by it. The one with the limit stays open beside that.
 	end     query.Values
 	bounded *client.Query
+
+	growth
 }
 
 // cursor is the replica.CursorField of a page's row.
@@ -52,7 +54,7 @@ func (p *page) measure() bool {
 	return outline.Paged
 }
 
-// shown returns the query whose results the host gets.
+// shown returns the query whose results the host gets, after those of any earlier pages.
 func (q *shownQuery) shown() *client.Query {
 	if q.page != nil && q.page.bounded != nil {
 		return q.page.bounded
@@ -123,9 +125,9 @@ func (p *page) close() {
 func (s *session) endPages() *client.Snapshot {
 	for {
 		now, changed := s.client.Snapshot(), false
-		for id, q := range s.queries {
+		for _, q := range s.queries {
 			if q.page != nil {
-				changed = s.endPage(q.page, q.page.endFor(now.Results[id].Rows)) || changed
+				changed = s.grow(q, now) || s.endPage(q.page, q.page.endFor(now.Results[q.query.ID()].Rows)) || changed
 			}
 		}
 		if !changed {
@@ -144,17 +146,23 @@ func (p *page) endFor(rows []client.Row) query.Values {
 	return nil
 }
 
+// between returns the query for the rows between two cursors, or for a page after the first.
+func (p *page) between(after, through query.Values) client.Spec {
+	call, spec := p.call, p.spec
+	call.After, call.Through = after, through
+	text, params, _ := declare.Instantiate(p.declaration, call) // it has succeeded without those cursors
+	spec.Query, spec.Params = string(text), valuesOf(params)
+	return spec
+}
+
 // endPage reports whether the page now has another query.
 func (s *session) endPage(p *page, end query.Values) bool {
 	if sameValues(p.end, end) {
 		return false
 	}
 	var bounded *client.Query
-	if call, spec := p.call, p.spec; end != nil {
-		call.Through = end
-		text, params, _ := declare.Instantiate(p.declaration, call) // it has succeeded without that cursor
-		spec.Query, spec.Params = string(text), valuesOf(params)
-		opened, err := s.client.OpenAll([]client.Spec{spec})
+	if end != nil {
+		opened, err := s.client.OpenAll([]client.Spec{p.between(p.call.After, end)})
 		if err != nil { // the client has ended
 			return false
 		}

@@ -4,6 +4,7 @@ package bridge
 
 import (
 	"encoding/json"
+	"slices"
 	"strconv"
 
 	"github.com/levada-sync/levada/client"
@@ -15,9 +16,11 @@ import (
 
 // shownQuery is an open query, with its result as the host has it.
 type shownQuery struct {
-	query  *client.Query
-	result client.Result
-	page   *page // nil unless it is paged
+	id      uint32
+	query   *client.Query // of a list, its last page
+	rows    []client.Row
+	results []client.Result // of which those rows were made
+	page    *page           // nil unless it is paged
 	relay
 }
 
@@ -48,8 +51,8 @@ func (s *session) open(r openRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	q := &shownQuery{query: opened[0], page: page, relay: relay{confirms: r.Confirms}}
-	s.queries[q.query.ID()] = q
+	q := &shownQuery{id: opened[0].ID(), query: opened[0], page: page, relay: relay{confirms: r.Confirms}}
+	s.queries[q.id] = q
 	var now *client.Snapshot
 	if page == nil {
 		now = s.client.Snapshot()
@@ -105,7 +108,7 @@ func (s *session) instance(r openRequest, spec *client.Spec) (*page, error) {
 	if spec.Query, spec.Params = string(text), valuesOf(params); !isPaged || r.Preload {
 		return nil, nil
 	}
-	p.spec = *spec
+	p.spec, p.start = *spec, p.call.After
 	return p, nil
 }
 
@@ -116,34 +119,52 @@ func (s *session) closeQuery(r struct {
 	if q := s.queries[r.Query]; q != nil {
 		q.query.Close()
 		if delete(s.queries, r.Query); q.page != nil {
-			q.page.close()
+			q.page.closeAll()
 		}
 	}
 	return nil, nil
 }
 
-// isBehind reports whether the host lacks a result. The client makes a new list of rows whenever it answers anew.
-func (q *shownQuery) isBehind(result client.Result) bool {
-	had := q.result
-	return result.State != had.State || result.Reason != had.Reason || len(result.Rows) != len(had.Rows) ||
-		len(had.Rows) > 0 && &result.Rows[0] != &had.Rows[0]
+// resultsIn returns those of the query's parts, or nil if one was not open.
+func (q *shownQuery) resultsIn(at *client.Snapshot) (results []client.Result) {
+	for _, part := range q.parts() {
+		result, open := at.Results[part.ID()]
+		if !open {
+			return nil
+		}
+		results = append(results, result)
+	}
+	return results
+}
+
+// isBehind reports whether the host lacks a snapshot's result. The client makes a new list of rows whenever it answers anew.
+func (q *shownQuery) isBehind(at *client.Snapshot) bool {
+	results := q.resultsIn(at)
+	return results != nil && !slices.EqualFunc(results, q.results, func(result, had client.Result) bool {
+		return result.State == had.State && result.Reason == had.Reason && len(result.Rows) == len(had.Rows) &&
+			(len(had.Rows) == 0 || &result.Rows[0] == &had.Rows[0])
+	})
 }
 
 // appendResult adds the event that brings the host to a snapshot.
 func (s *session) appendResult(dst []byte, q *shownQuery, now *client.Snapshot) []byte {
-	result := now.Results[q.shown().ID()]
-	dst = strconv.AppendUint(append(dst, `{"event":"result","query":`...), uint64(q.query.ID()), 10)
+	q.results = q.resultsIn(now)
+	result := joined(q.results)
+	dst = strconv.AppendUint(append(dst, `{"event":"result","query":`...), uint64(q.id), 10)
 	dst = append(append(append(dst, `,"state":"`...), result.State.String()...), '"')
 	if result.Reason != nil {
 		dst = append(append(dst, `,"reason":`...), encode(reason(result.Reason))...)
+	}
+	if q.page != nil && result.State == client.Complete && q.page.isFull(now.Results[q.query.ID()]) {
+		dst = append(dst, `,"more":true`...)
 	}
 	if s.options.Trace {
 		dst = strconv.AppendUint(append(dst, `,"step":`...), now.Position.Step, 10)
 		dst = strconv.AppendUint(append(dst, `,"last_write":`...), now.LastWrite, 10)
 	}
 	dst = q.appendRelayed(dst, now)
-	dst = appendDifference(append(dst, `,"rows":`...), q.result.Rows, result.Rows, q.appendRow)
-	q.result = result
+	dst = appendDifference(append(dst, `,"rows":`...), q.rows, result.Rows, q.appendRow)
+	q.rows = result.Rows
 	return append(dst, '}')
 }
 

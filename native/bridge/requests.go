@@ -42,6 +42,7 @@ func plain(carryOut func(*session) any) handler {
 
 var handlers = map[string]handler{
 	"open": with((*session).open), "close": with((*session).closeQuery), "handed": with((*session).handed),
+	"more":  with((*session).more),
 	"write": with((*session).write), "mutate": with((*session).mutate), "is_pending": with((*session).isPending),
 	"retry": with((*session).retry), "discard": with((*session).discard),
 	"token": with((*session).token), "logout": with((*session).logout),

@@ -228,6 +228,19 @@ test.for([
 const backfill =
   "ALTER TABLE post ALTER audience SET DEFAULT 'private'; INSERT INTO post VALUES (2, '', repeat('x', 33 << 20))";
 
+test("whole rows are not complete while they lack a column that is being backfilled", async () => {
+  const { rig, q, connect } = await startWorld(`${posts}; INSERT INTO post (id) VALUES (1)`, ["post"]);
+  const client = connect();
+  const [whole, titles] = [q.post, q.post.select("title")].map((query) => client.watch(query.where("id", "=", 1)));
+  for (const live of [whole, titles]) live.subscribe(() => {});
+  await expect.poll(() => whole.current.status).toBe("complete");
+  await rig.sql(backfill);
+  await expect.poll(() => whole.current).toMatchObject({ status: "partial", reason: { code: "migrating" } });
+  expect([whole.current.data.length, titles.current.status]).toEqual([1, "complete"]);
+  await rig.sql("DELETE FROM post WHERE id = 2");
+  await expect.poll(() => whole.current).toMatchObject({ status: "complete", data: [{ audience: "public" }] });
+});
+
 test("a whole row brings back no former default of a column that is being backfilled", async () => {
   const { rig, q, connect } = await startWorld(posts, ["post"]);
   const client = connect();

@@ -63,6 +63,17 @@ test("a list reads on past values that are too long for a cursor", async () => {
       expect(await scrollToEnd(client.pages(q.task.orderBy(column, way).limit(3))), column + way).toBe(10);
 });
 
+test("a list reads on past long values that have only the greatest byte", async () => {
+  const long = `CREATE TABLE task (id int PRIMARY KEY, top bytea NOT NULL, later bytea);
+    INSERT INTO task SELECT n, decode(repeat('ff', 6000 + n), 'hex'), decode('0' || n || repeat('ff', 6000), 'hex')
+    FROM generate_series(1, 9) n`;
+  const { q, connect } = await startWorld(long, ["task"]);
+  const client = connect();
+  for (const column of ["top", "later"])
+    for (const way of ["asc", "desc"])
+      expect(await scrollToEnd(client.pages(q.task.orderBy(column, way).limit(3))), column + way).toBe(9);
+});
+
 test("a list reads on past pages whose every row is ordered by a very long number", async () => {
   const long = `CREATE TABLE task (id int PRIMARY KEY, fine numeric, huge numeric, edge numeric);
     INSERT INTO task SELECT n, (n || '.' || repeat('9', 1100))::numeric, (n || repeat('1', 1100))::numeric,

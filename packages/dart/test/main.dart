@@ -6,6 +6,7 @@ import 'dart:isolate';
 import 'dart:typed_data';
 
 import 'package:levada/levada.dart';
+import 'package:levada/src/arguments.dart';
 import 'package:levada/src/native.dart';
 
 import 'host.dart';
@@ -104,6 +105,11 @@ Future<void> readsNestedRowsWithEveryChoice() async {
   same(await levada.titles(Queries.issues(project: 7, byTitle: true)), [first.title]);
   same(await levada.titles(Queries.issues(project: 7, order: IssuesOrder.titleDesc, limit: 1)), [second.title]);
   same(await levada.titles(Queries.issues(project: 7, order: IssuesOrder.titleDesc, after: second)), [first.title]);
+  final paged = Queries.issues(project: 7, order: IssuesOrder.titleDesc, limit: 1);
+  await for (final result in levada.watch(paged)) {
+    if (result is CompleteResult && result.rows.length == 2) break;
+    if (result case CompleteResult(hasMore: true)) await levada.loadMore(paged);
+  }
   final year = (await levada.get(Queries.byYear(project: 7, zone: 'UTC'))).single;
   same((year.year?.year, year.sum), (first.createdAt!.year, 0));
   await levada.close();
@@ -282,6 +288,7 @@ Future<void> usesIdsThatPostgresMakes() async {
 }
 
 Future<void> callsMutators() async {
+  same(decodeArguments(jsonDecode('[' * 9000 + ']' * 9000)) is List, true);
   final levada = await open(), query = Queries.issues(project: 10);
   final id = (await levada.get(query)).single.id;
   await levada.pause();

@@ -57,6 +57,14 @@ class Levada private constructor(
      */
     fun <R : SyncedRow> watch(query: Query<R>): Flow<QueryResult<R>> = follow(query, query.request)
 
+    /**
+     * Adds a page to each open [watch] of a paged query, once a node has sent it. However rows move, none is missed or
+     * shown twice. A watch that you collect anew has one page.
+     */
+    suspend fun loadMore(query: Query<*>): Unit = withContext(serial) {
+        for (id in queries.filterValues { it.request == query.request }.keys) tell("do" to "more", "query" to id)
+    }
+
     /** Is [watch] for rows that the device should have for offline use. Its results list none. */
     fun <R : SyncedRow> preload(query: Query<R>): Flow<QueryResult<R>> = follow(
         query,
@@ -149,7 +157,7 @@ class Levada private constructor(
         accept((native ?: throw status.value.ended!!).call(request)).also { applyEvents() }
     }
 
-    private inner class Watch<R : SyncedRow>(val query: Query<R>) {
+    private inner class Watch<R : SyncedRow>(val query: Query<R>, val request: Fields) {
         val results = Channel<Pair<QueryResult<R>, Long>>(Channel.CONFLATED) // each with its number
         var rows = emptyList<R>()
         var id: Long? = null
@@ -165,7 +173,7 @@ class Levada private constructor(
     }
 
     private fun <R : SyncedRow> follow(query: Query<R>, request: Fields) = flow {
-        val watch = Watch(query)
+        val watch = Watch(query, request)
         try {
             call(request + ("confirms" to true)) { first ->
                 queries[first.count("query").also { watch.id = it }] = watch

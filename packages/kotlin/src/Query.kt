@@ -75,7 +75,7 @@ class Query<out R : SyncedRow>(
             }
         }
         return when (event["state"]) {
-            "complete" -> QueryResult.Complete(rows)
+            "complete" -> QueryResult.Complete(rows, event.flag("more"))
             "refused" -> QueryResult.Refused(rows, event.error("reason")!!)
             else -> QueryResult.Partial(rows, event.error("reason"))
         }
@@ -96,8 +96,11 @@ sealed interface QueryResult<out R : SyncedRow> {
     data class Partial<out R : SyncedRow>(override val rows: List<R>, val reason: LevadaException? = null) :
         QueryResult<R>
 
-    /** All the rows, as of the last time that the device was connected. */
-    data class Complete<out R : SyncedRow>(override val rows: List<R>) : QueryResult<R>
+    /**
+     * All the rows, as of the last time that the device was connected. With [hasMore], the query is paged and its last
+     * page is full, so [Levada.loadMore] may add rows.
+     */
+    data class Complete<out R : SyncedRow>(override val rows: List<R>, val hasMore: Boolean = false) : QueryResult<R>
 
     /** A node will not run the query, or its rows do not fit the app's types. It is tried again while it is watched. */
     data class Refused<out R : SyncedRow>(override val rows: List<R>, val error: LevadaException) : QueryResult<R>

@@ -147,6 +147,11 @@ private suspend fun readsNestedRowsWithEveryChoice() = withClient {
     same(titles(Queries.issues(project = 7, byTitle = true)), all(first.title))
     same(titles(Queries.issues(project = 7, order = IssuesOrder.titleDesc, limit = 1)), all(second.title))
     same(titles(Queries.issues(project = 7, order = IssuesOrder.titleDesc, after = second)), all(first.title))
+    val paged = Queries.issues(project = 7, order = IssuesOrder.titleDesc, limit = 1)
+    watch(paged).first { result ->
+        if (result is QueryResult.Complete && result.hasMore && result.rows.size == 1) loadMore(paged)
+        result is QueryResult.Complete && result.rows.size == 2
+    }
     val year = get(Queries.byYear(project = 7, zone = "UTC")).single()
     same(all(year.year?.year, year.sum), all(first.createdAt!!.atOffset(ZoneOffset.UTC).year, BigDecimal.ZERO))
 }

@@ -1,5 +1,5 @@
 /** Chooses where a page ends. Any place in the order will do, so a value that is too long for a query need not be sent. */
-import { toLiteral, totalOrder, type QueryAst } from "../query/ast.ts";
+import { nullsFirst, toLiteral, totalOrder, type QueryAst } from "../query/ast.ts";
 import type { Schema } from "../query/schema.ts";
 import { sortColumn, sortValue } from "../query/sort.ts";
 import { fromText } from "../replica/bytes.ts";
@@ -24,7 +24,8 @@ function rounded(number: string, up: boolean): string {
 /** A cursor at a row, or soon after it. There is none if the row lacks a column of the order, or the first cannot be cut. */
 export function cursorAt(schema: Schema, query: QueryAst, row: object): object | undefined {
   const cursor: [string, unknown][] = [];
-  for (const [column, direction] of totalOrder(query.order, schema[query.from]!.key)) {
+  for (const sort of totalOrder(query.order, schema[query.from]!.key)) {
+    const [column, direction] = sort;
     const value = sortValue(schema, query, column, row);
     if (value === undefined) return undefined;
     const kind = sortColumn(schema, query, column)?.kind;
@@ -33,11 +34,15 @@ export function cursorAt(schema: Schema, query: QueryAst, row: object): object |
       cursor.push([column, value]);
       continue;
     }
-    // A prefix is below the value, and with the greatest character added it is above.
-    const prefix = [...(value as Iterable<number>)].slice(0, KEPT);
+    // A prefix is below the value, and with the greatest character in place of a lesser one it is above.
+    const parts = [...(value as Iterable<number | string>)];
     const rises = direction !== "desc";
-    if (kind === "text") cursor.push([column, prefix.join("") + (rises ? "\u{10ffff}" : "")]);
-    if (kind === "bytes") cursor.push([column, Uint8Array.from(rises ? [...prefix, ...prefix.fill(255)] : prefix)]);
+    const greatest = kind === "text" ? "\u{10ffff}" : 255;
+    const end = rises ? parts.findLastIndex((part, at) => at <= KEPT && part !== greatest) : KEPT;
+    const near = rises ? [...parts.slice(0, end), greatest] : parts.slice(0, end);
+    // No short value is above one that has only such characters, but NULL may be.
+    if (cuts && (end >= 0 || !nullsFirst(sort)))
+      cursor.push([column, end < 0 ? null : kind === "text" ? near.join("") : Uint8Array.from(near as number[])]);
     if (kind === "numeric") cursor.push([column, rounded(value as string, rises)]);
     break;
   }

@@ -1,10 +1,11 @@
 /** The queries that this tab has open. */
-import type { InspectedQuery, Live, Result } from "../api.ts";
+import type { InspectedQuery, Live, Problem, Result } from "../api.ts";
 import { attempt } from "../attempt.ts";
-import { queryKey, type QueryAst, type WireQuery } from "../query/ast.ts";
+import { own, queryKey, type QueryAst, type WireQuery } from "../query/ast.ts";
 import { callEach, listen } from "../live.ts";
 import type { Claims } from "../write/mutators.ts";
 import { toWire } from "../query/names.ts";
+import type { Schema } from "../query/schema.ts";
 import { fromText } from "../replica/bytes.ts";
 import { claimAt } from "../replica/literal.ts";
 import type { Moves, Replica } from "../replica/replica.ts";
@@ -17,7 +18,7 @@ import { showsUnasked } from "./hidden.ts";
 import { Plan, extensions } from "./plan.ts";
 import { toPreview } from "./preview.ts";
 import { hasUncertainRead } from "./reads.ts";
-import { View, noAnswer } from "./view.ts";
+import { View, noAnswer, type Level } from "./view.ts";
 
 /** Long enough for a component to mount after rendering, or to mount again, without its query closing in between. */
 const LINGER_MS = 3000;
@@ -61,6 +62,15 @@ interface Watch extends Watched<unknown> {
 /** A doubt that cannot be judged stands. It ends with the pending writes, and holds up no other query. */
 const unlessSure = (isDoubted: () => boolean): boolean => attempt(isDoubted) ?? true;
 
+/** A whole row is not complete without a column that the app knows, and that the nodes are reading anew. */
+function awaitedColumn(schema: Schema, { plan, below }: Level): Problem | undefined {
+  const { name, lacks } = plan.table.layout;
+  const isWhole = lacks && !plan.select && !plan.aggregate;
+  const column = isWhole && Object.keys(lacks).find((column) => own(own(schema, name)?.columns, column));
+  if (column) return { code: "migrating", message: `${name}.${column} is being backfilled` };
+  return below.reduce<Problem | undefined>((found, level) => found ?? awaitedColumn(schema, level), undefined);
+}
+
 /** A preload is not `answered`: it has a status but no answer. */
 function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean): Watch {
   /** A local query seldom needs it. */
@@ -102,7 +112,7 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
     },
 
     get doubtTurned(): boolean {
-      return !!watch.hasAllRows && doubts(watch.view!) === (result.status === "complete");
+      return !!watch.hasAllRows && !result.reason && doubts(watch.view!) === (result.status === "complete");
     },
 
     subscribe(listener) {
@@ -136,9 +146,11 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
       }
       computeMs += performance.now() - started;
       const was = result;
-      const reason = typeof verdict === "object" ? verdict : undefined;
-      const refused = reason && !isOverloaded(reason);
-      const known = verdict === true && !(watch.view && doubts(watch.view));
+      const awaited =
+        verdict === true && watch.view ? awaitedColumn(owner.app.schema, watch.view.root.level) : undefined;
+      const reason = typeof verdict === "object" ? verdict : awaited;
+      const refused = reason && !awaited && !isOverloaded(reason);
+      const known = verdict === true && !awaited && !(watch.view && doubts(watch.view));
       const status = refused ? "refused" : known ? "complete" : ast.local ? "local" : "partial";
       const data = watch.view && !refused ? watch.view.answer : noAnswer(ast);
       const same = status === was.status && !watch.hasAllRows === (verdict !== true);

@@ -32,14 +32,32 @@ String _spellJson(String text) {
   return text.replaceAllMapped(_nameLikeTag, (match) => '${match[1]}\$${match[2]}');
 }
 
-/// Reads a mutator's arguments, or what it returned.
-Object? decodeArguments(Object? value) => switch (value) {
-  {r'$bigint': final String digits} => BigInt.parse(digits),
-  {r'$bytes': final String text} => decodeBytes(text),
-  List<Object?>() => value.map(decodeArguments).toList(),
-  Fields() => {
-    for (final MapEntry(key: name, :value) in value.entries)
-      name.startsWith(r'$$') && _likeTag.hasMatch(name) ? name.substring(1) : name: decodeArguments(value),
-  },
-  _ => value,
-};
+/// Reads a mutator's arguments, or what it returned. It does not recurse, since a user's JSON may be nested deeply.
+Object? decodeArguments(Object? value) {
+  final fills = <void Function()>[];
+  Object? decode(Object? value) {
+    switch (value) {
+      case {r'$bigint': final String digits}:
+        return BigInt.parse(digits);
+      case {r'$bytes': final String text}:
+        return decodeBytes(text);
+      case List<Object?>():
+        final list = <Object?>[];
+        fills.add(() => list.addAll(value.map(decode)));
+        return list;
+      case Fields():
+        final fields = <String, Object?>{};
+        fills.add(() => value.forEach((name, field) => fields[_untagged(name)] = decode(field)));
+        return fields;
+    }
+    return value;
+  }
+
+  final decoded = decode(value);
+  while (fills.isNotEmpty) {
+    fills.removeLast()();
+  }
+  return decoded;
+}
+
+String _untagged(String name) => name.startsWith(r'$$') && _likeTag.hasMatch(name) ? name.substring(1) : name;

@@ -30,6 +30,7 @@ final class Levada {
   final _status = Latest<SyncStatus>()..value = firstStatus;
   final _failed = Latest<List<FailedWrite>>()..value = const [];
   final _queries = <int, ({void Function(Fields) apply, void Function(Object?) close})>{};
+  final _watched = <Future<int>, Query>{}; // by its id
   final _writes = <int, Completer<Outcome>>{};
   var _tokenCalls = 0; // only the latest counts
 
@@ -73,6 +74,14 @@ final class Levada {
   ///
   /// The streams of equal queries are equal, so you may call this in a widget's `build`.
   Stream<QueryResult<R>> watch<R extends SyncedRow>(Query<R> query) => _Watch(this, query);
+
+  /// Adds a page to each open [watch] of a paged query, once a node has sent it. However rows move, none is missed or
+  /// shown twice. A watch that you open anew has one page.
+  Future<void> loadMore(Query query) async {
+    for (final MapEntry(key: id, :value) in _watched.entries.toList()) {
+      if (value.request == query.request) await _ask({'do': 'more', 'query': await id});
+    }
+  }
 
   /// Is [watch] for rows that the device should have for offline use. Its results list none.
   Stream<QueryResult<R>> preload<R extends SyncedRow>(Query<R> query) => watch(query.preloading);
@@ -198,10 +207,12 @@ final class Levada {
       );
       return first.count('query');
     });
+    _watched[opened] = query;
     unawaited(opened.then((_) {}, onError: results.close));
     results.follow(
       listener,
       onCancel: () async {
+        _watched.remove(opened);
         try {
           final id = await opened;
           _queries.remove(id);

@@ -66,7 +66,7 @@ extension Running<R extends SyncedRow> on Query<R> {
     }
     final rows = UnmodifiableListView(changed);
     return switch (event['state']) {
-      'complete' => CompleteResult(rows),
+      'complete' => CompleteResult(rows, hasMore: event.flag('more')),
       'refused' => RefusedResult(rows, event.error('reason')!),
       _ => PartialResult(rows, event.error('reason')),
     };
@@ -91,7 +91,10 @@ final class PartialResult<R extends SyncedRow> extends QueryResult<R> {
 
 /// All the rows, as of the last time that the device was connected.
 final class CompleteResult<R extends SyncedRow> extends QueryResult<R> {
-  const CompleteResult(super.rows);
+  const CompleteResult(super.rows, {this.hasMore = false});
+
+  /// The query is paged and its last page is full, so `Levada.loadMore` may add rows.
+  final bool hasMore;
 }
 
 /// A node will not run the query, or its rows do not fit the app's types. It is tried again for as long as it is watched.
