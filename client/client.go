@@ -142,6 +142,7 @@ type Client struct {
 	writes    map[uint64]*Write
 	rooms     map[*Room]struct{}
 	closed    []*handed // the last results of closed queries, oldest first
+	former    []*handed // the results that the app had when Postgres's history last changed
 	forgotten forgotten
 
 	untold    []Outcome     // that an observer has yet to deal with
@@ -284,6 +285,9 @@ func (c *Client) show(effects core.Effects) {
 		return
 	}
 	next := &Snapshot{Status: status, Results: old.Results, number: old.number + 1, kept: old.kept, next: make(chan struct{})}
+	if was := old.Position.Epoch; was != "" && was != status.Position.Epoch {
+		c.former = c.allHanded()
+	}
 	if effects.Kept {
 		next.kept = c.listKept()
 	}

@@ -67,6 +67,9 @@ func (c *Client) conditionsOf(ops []Op) (conditions []protocol.Op, _ error) {
 		if !fits {
 			return nil, fmt.Errorf("write: %w: it has no such row of %s", ErrNotSeen, o.op.Table())
 		}
+		if basis := c.formerBasis(o, answers); basis != "" {
+			c.core.MadeOn(basis)
+		}
 		first := len(conditions)
 		for _, column := range o.unchanged {
 			part, err := c.expectation(o, column, answers)

@@ -146,8 +146,29 @@ func (c *Client) mayHaveOlder(rows []replica.Item) bool {
 	return slices.ContainsFunc(rows, c.forgotten.has)
 }
 
-// answers returns what the app has been handed, the latest first.
-func (c *Client) answers() []core.Answer {
+// formerBasis returns the basis of a seen row that the app may have from before Postgres's history changed.
+func (c *Client) formerBasis(o Op, answers []core.Answer) string {
+	if o.seen == nil || len(c.former) == 0 {
+		return ""
+	}
+	if _, _, isCurrent := c.core.Handed(o.op, answers[:min(c.handedSinceFormer(), len(answers))], o.seen.Equals); isCurrent {
+		return ""
+	}
+	for _, result := range c.former {
+		if _, _, had := c.core.Handed(o.op, []core.Answer{result.Answer}, func(Row) bool { return true }); had {
+			return result.basis
+		}
+	}
+	return ""
+}
+
+// handedSinceFormer returns how many of the app's results are later than those.
+func (c *Client) handedSinceFormer() int {
+	return len(slices.DeleteFunc(c.allHanded(), func(result *handed) bool { return result.number <= c.former[0].number }))
+}
+
+// allHanded returns what the app has been handed, the latest first.
+func (c *Client) allHanded() []*handed {
 	all := slices.Clone(c.closed)
 	for _, q := range c.queries {
 		if last := q.lastHanded(); last != nil {
@@ -155,6 +176,11 @@ func (c *Client) answers() []core.Answer {
 		}
 	}
 	slices.SortFunc(all, func(a, b *handed) int { return cmp.Compare(b.number, a.number) })
+	return all
+}
+
+func (c *Client) answers() []core.Answer {
+	all := c.allHanded()
 	answers := make([]core.Answer, len(all))
 	for i, result := range all {
 		answers[i] = result.Answer

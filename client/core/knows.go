@@ -1,9 +1,7 @@
 package core
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"maps"
 	"slices"
 
@@ -28,7 +26,7 @@ func (qs *queries) convertParams(q *openQuery) {
 	}
 	converted := q.Query
 	converted.Params = qs.synced.replica.ParamsFor(q.Query.Query, q.given, q.knows.Params)
-	if maps.EqualFunc(converted.Params, q.Params, func(a, b json.RawMessage) bool { return bytes.Equal(a, b) }) {
+	if sameParams(converted.Params, q.Params) {
 		return
 	}
 	size, err := measure(converted, maxBodyBytes)

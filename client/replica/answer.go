@@ -280,12 +280,32 @@ func (r *Replica) holds(c *query.Cond, t *row.Table, data row.Row) bool {
 	case query.Or:
 		return slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return r.holds(part, t, data) })
 	case query.Exists, query.NotExists:
-		found := slices.ContainsFunc(r.joined(c.Query, data), func(child row.Row) bool { return r.matches(c.Query, child) })
-		return found == (c.Op == query.Exists)
+		return r.exists(c.Query, data) == (c.Op == query.Exists)
 	case query.Lookup:
 		return true
 	}
 	return c.TestAmongMany(t, data, &r.lists)
+}
+
+// exists searches a large group once, however many parents join it.
+func (r *Replica) exists(q *query.Query, parent row.Row) bool {
+	const few = 8
+	group := r.joined(q, parent)
+	search := func() bool {
+		return slices.ContainsFunc(group, func(child row.Row) bool { return r.matches(q, child) })
+	}
+	if len(group) <= few {
+		return search()
+	}
+	_, key := appendJoinKey(nil, nil, q, parent)
+	found, known := r.searched[aggregateOf{q, string(key)}]
+	if !known {
+		if found = search(); r.searched == nil {
+			r.searched = map[aggregateOf]bool{}
+		}
+		r.searched[aggregateOf{q, string(key)}] = found
+	}
+	return found
 }
 
 // joined returns the rows of q's table that belong to the parent, in no order.
@@ -330,7 +350,7 @@ func (r *Replica) Affects(q *Query) bool {
 }
 
 // Forget starts a new period for Affects.
-func (r *Replica) Forget() { r.touched = nil }
+func (r *Replica) Forget() { r.touched, r.searched = nil, nil }
 
 // reads reports whether any part of q could accept the row.
 func reads(q *query.Query, t touch) bool {

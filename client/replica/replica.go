@@ -41,8 +41,10 @@ type Replica struct {
 	touched  touches
 	meter    meter
 	lists    query.Lists
-	written  map[Item]bool // the rows that pending writes name
-	Pending  *Span         // the writes that are laid, or nil; new rows of answers keep it
+	searched map[aggregateOf]bool // whether a subquery has a row, by its join; any change unsets it
+	changes  int                  // so far
+	written  map[Item]bool        // the rows that pending writes name
+	Pending  *Span                // the writes that are laid, or nil; new rows of answers keep it
 
 	confirmedDigest uint32 // of the rows without the pending writes
 	// confirmed, if set, is a replica of the rows without the pending writes. Any change unsets it.
@@ -161,7 +163,8 @@ const bulkTouches, longGroup = 1024, 64
 
 func (r *Replica) set(id uint32, key string, to row.Row) (old row.Row) {
 	t := &r.tables[id]
-	r.confirmed, old = nil, t.rows[key]
+	r.confirmed, r.searched, old = nil, nil, t.rows[key]
+	r.changes++
 	if bytes.Equal(old, to) {
 		return old
 	}

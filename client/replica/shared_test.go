@@ -112,7 +112,6 @@ func TestWhatCannotBeSharedIsPaidForWhileItIsMade(t *testing.T) {
 	for name, text := range map[string]string{
 		"junction": `{"from": "post", "related": {"people": {"from": "person", "on": {"by": "by"},
 			"via": {"from": "comment", "on": {"id": "id"}}}}}`,
-		"exists": `{"from": "post", "where": {"exists": {"from": "person", "on": {"by": "by"}, "where": ["post", "=", 2]}}}`,
 	} {
 		var paid, largest, told int
 		b.Toll = func(steps, rows int) { paid, largest, told = paid+steps, max(largest, steps), rows }

@@ -143,6 +143,16 @@ type doubts struct {
 	of                     map[*query.Query][]unknown
 	shifts                 map[*query.Query][]shift
 	walked                 map[*Row]bool // the lists that this call of InDoubt has entered
+
+	// The last verdict on the shifts stands while all that it went by does.
+	judged   judgedBy
+	complete map[*Query]bool
+	exceeds  bool
+}
+
+type judgedBy struct {
+	changes, seen, guesses int
+	wasComplete            bool
 }
 
 // InDoubt reports whether a query's latest answer, which is rows, depends on something that only Postgres can tell.
@@ -161,8 +171,19 @@ func (r *Replica) InDoubt(q *Query, rows []Row) bool {
 	if q.totalInDoubt || len(d.of) > 0 && r.reaches(d, q.root, nil, rows) {
 		return true
 	}
-	e := reach{evaluation: evaluation{replica: r, query: q}, shifts: d.shifts}
-	return len(d.shifts) > 0 && (e.exceeds(nil, q.root, []row.Row{nil}, false) || r.showsUnasked(q, rows))
+	if len(d.shifts) == 0 {
+		return false
+	}
+	by, complete := judgedBy{r.changes, d.seen, d.guesses, q.Complete}, map[*Query]bool{}
+	for _, other := range r.CompleteQueries() {
+		complete[other] = true
+	}
+	if by != d.judged || !maps.Equal(complete, d.complete) {
+		e := reach{evaluation: evaluation{replica: r, query: q}, shifts: d.shifts}
+		d.judged, d.complete = by, complete
+		d.exceeds = e.exceeds(nil, q.root, []row.Row{nil}, false) || r.showsUnasked(q, rows)
+	}
+	return d.exceeds
 }
 
 // sort files an unknown under each part of q that can turn on it. A node sends no rows for an aggregate or its subqueries,

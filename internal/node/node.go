@@ -339,7 +339,7 @@ func (n *Node) openGateway() error {
 		NoSpares: o.NoSpares, Alone: !n.log.Shared(), Outage: n.inOutage, LockedOut: n.lockedOut.Load,
 		HasPeers:      func() bool { return n.log.Connected() && n.health.hasPeers() }, // only the log would say that they have gone
 		NoCompression: o.NoCompression, MostUnsent: o.Config.Budget.MostUnsent(),
-		History: n.follower.History, Expiry: n.writer.Expiry,
+		History: n.follower.History, Expiry: n.writer.Expiry, Tried: n.writer.Tried,
 		ConfirmEpoch:   func(ctx context.Context, id string) (uint64, error) { return epochs.Confirm(ctx, n.db, id) },
 		ConfirmPrimary: func(ctx context.Context, id string) (uint64, error) { return epochs.ConfirmPrimary(ctx, n.db, id) },
 		Secret:         secret, Placer: n.placer,

@@ -45,7 +45,8 @@ func newBatch(t ticket, waiting []pending, reach int) *batch {
 }
 
 func isOrdinary(w *protocol.Write) bool {
-	return w.ID > 0 && w.ID <= math.MaxInt64 && w.Settled < w.ID && w.Unresolved == nil && (w.Mutator == "" || len(w.Ops) == 0)
+	return w.ID > 0 && w.ID <= math.MaxInt64 && w.Settled < w.ID && w.Unresolved == nil && (w.Mutator == "" || len(w.Ops) == 0) &&
+		protocol.LongNumbers(w.Args) == nil // see withoutForeignIDs
 }
 
 // gainsNothing reports whether the batch is a single mutator, or has row operations that need a transaction of their own.

@@ -58,6 +58,8 @@ type Config struct {
 	JudgeSession func(ctx context.Context, w Writer, claims query.Values) *protocol.Error
 	// LastWrites returns the id of the last write that the Engine's copy has of each client, or nil if there is no copy.
 	LastWrites func(clients []string) map[string]uint64
+	// Tried, if set, answers a hello's HeldRuns.
+	Tried func(ctx context.Context, user string, runs []string) protocol.Tried
 	// Expiry, if set, returns what to tell a client whose id Secret has not signed, in place of the plain answer. It is given
 	// the check of that id against a secret.
 	Expiry func(ctx context.Context, plain protocol.Error, user string, signedBy func([]byte) bool) *protocol.Error

@@ -272,6 +272,9 @@ func (c *arrival) welcome(hello *protocol.Hello) (*standing, error) {
 		QuickBeatMS: plan.quickMS(), TimeMS: time.Now().UnixMilli(), Former: former, Presence: cfg.Rooms != nil,
 	}
 	w.Parts, c.reader.upload.allowed = hello.Parts, hello.Parts
+	if cfg.Tried != nil && !c.who.SignedOut {
+		w.Tried = cfg.Tried(c.socket.ctx, c.who.User, hello.HeldRuns)
+	}
 	if w.Schema, w.SchemaID = state.schemaFor(hello); hello.Schema == w.SchemaID {
 		w.Schema = nil
 	}

@@ -16,7 +16,7 @@ import { refuseShadowing } from "./replica/shadowed.ts";
 import { hintsFor } from "./write/hints.ts";
 import { groups, joinGroup, type Group, type GroupConfig } from "./tabs/group.ts";
 import type { Op } from "./write/op.ts";
-import { conditionIn, conditionOps, type Condition } from "./write/conditions.ts";
+import { conditionIn, conditionOps, formerBasis, type Condition } from "./write/conditions.ts";
 import {
   blockName,
   blockOf,
@@ -154,7 +154,8 @@ function submit(
     return { queued: outcome.then(({ status }) => status === "saved"), outcome };
   }
   if (body.ops) body = { ...body, ops: withoutRepeatedTypes(body.ops) };
-  if (!body.barrier) body = { ...body, as: group.screen.nameWrite(), rendered: group.screen.page.basis() };
+  if (!body.barrier)
+    body = { ...body, as: group.screen.nameWrite(), rendered: body.rendered ?? group.screen.page.basis() };
   const name = group.nextName();
   body = { ...body, uses: usesOf(group, body), name, traced: !!name || undefined, basis: group.screen.basis };
   const json = JSON.stringify(sqlWrite(schema, body));
@@ -237,6 +238,7 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
     const body = {
       ops: [...ops, ...(conditions[0] ? replica.shown(() => conditionOps(schema, group.screen, conditions)) : [])],
       block: ops.some((op) => op.serial) ? block : undefined,
+      rendered: conditions[0] && replica.shown(() => formerBasis(schema, group.screen, conditions)),
     };
     if (!conditions[0] || !group.screen.replaying) return { body };
     const copies: Op[] = JSON.parse(JSON.stringify(ops));

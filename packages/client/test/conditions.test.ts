@@ -3,6 +3,7 @@ import { expect, test } from "vitest";
 import { startAttachments } from "../src/attachments.ts";
 import type { KeptWrite } from "../src/index.ts";
 import { newPhone } from "./memos.ts";
+import { restoreRows } from "./restores.ts";
 import { startWorld } from "./world.ts";
 
 const sql = `CREATE EXTENSION citext;
@@ -164,6 +165,21 @@ test("a part of a row counts as seen beside a rejected write that hid nothing", 
   const options = { ...onVersion, seen: { id: 1, version: 1 } };
   expect(await codes([client.update("doc", { id: 1, body: "bad", version: 2 }, options)])).toEqual(["constraint"]);
   expect(await codes([client.update("doc", { id: 1, body: "good", version: 2 }, options)])).toEqual(["saved"]);
+});
+
+test("a form's write is held if a restore has taken back what the form showed", async () => {
+  const { rig, q, connect } = await startWorld(`${docs}, (2, '', 1)`, ["doc"]);
+  const client = connect();
+  const list = client.watch(q.doc);
+  list.subscribe(() => {});
+  const forms = await client.fetch(q.doc);
+  const { epoch } = client.inspect().position;
+  await restoreRows(rig, "UPDATE doc SET body = 'another row' WHERE id = 1");
+  await expect.poll(() => client.inspect().position.epoch).not.toBe(epoch);
+  await expect.poll(() => list.current.data[0]?.body).toBe("another row");
+  const save = (seen: any) => client.update("doc", { id: seen.id, body: "mine" }, { ...onVersion, seen });
+  expect(await codes([forms[0], { ...forms[1], body: "draft" }].map(save))).toEqual(["held", "saved"]);
+  expect(await codes([save(list.current.data[0])])).toEqual(["saved"]);
 });
 
 /** Leaves a phone's writes as format 2 had them. */

@@ -40,6 +40,8 @@ export class Row {
   value: object | undefined = undefined;
   /** The app has read it, or some of its columns. */
   read = false;
+  /** The app has read an earlier version. */
+  succeeds = false;
   /**
    * The columns of a pending row whose values only Postgres can tell. Their cells are placeholders, which may decide whether
    * and where a query lists the row. Nothing else may read them.
@@ -337,7 +339,7 @@ export class Table {
   /** Notes the JSON that is no longer held, when a confirmed row makes way for another, or for none. */
   depart(id: Sortable, old: Row, next: Row | undefined): void {
     if (!old.read) return;
-    if (next) next.read = true; // the pieces of a row come and go one by one
+    if (next) next.read = next.succeeds = true; // the pieces of a row come and go one by one
     const forget = (key: string) => {
       this.#departedBytes -= this.#departed.get(key)?.length ?? 0;
       this.#departed.delete(key);

@@ -20,7 +20,7 @@ import { basisOf, OUTCOMES_KEPT, type GroupState, type Settlement, type Tried } 
 import { blocksIn, messageOf, plainMessage, type Head } from "./envelope.ts";
 import type { Ledger } from "./patch.ts";
 import { addRealIds, hasAny, pruneRealIds } from "./realids.ts";
-import { DAMAGED, LACKS_FILE, idsMadeBy, originIn, outcomeOf, restored, standIn } from "./results.ts";
+import { DAMAGED, LACKS_FILE, idsMadeBy, isStandIn, originIn, outcomeOf, restored, standIn } from "./results.ts";
 import { authorOf, launchOf } from "./launches.ts";
 import { fromText } from "../replica/bytes.ts";
 import { MAX_WRITE_BYTES, MAX_GATHERED_LENGTH, MAX_IN_FLIGHT } from "./limits.ts";
@@ -160,10 +160,12 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     return messageOf(head, json, blocks, state);
   }
 
-  /** The ledger says only that a stand-in was rejected, and after many rejections not even that. The file says why. */
+  /** The ledger says only that a stand-in was rejected, and after many rejections not even which. The file says why. */
   function outcomeAt(number: number, entry: Problem): Settlement {
     const body = writeAt(number)?.body;
-    const outcome = outcomeOf(entry, body);
+    const isMute = entry.code === "bad_write" && !entry.message && body;
+    const reason = isMute && attempt((): string => JSON.parse(messageFor(number, state)!).ops[0].delete);
+    const outcome = outcomeOf(reason && isStandIn(reason) ? { ...entry, message: reason } : entry, body);
     const forFile = outcome.status === "rejected" && (outcome.code === "upload" || !entry.message);
     return { ...outcome, ...(forFile && body && writes.files.failureOf(body)) };
   }

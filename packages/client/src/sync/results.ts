@@ -21,6 +21,8 @@ const byStandIn: Readonly<Record<string, Problem>> = {
   [TOO_LARGE]: { code: "too_large", message: "with the real ids that it uses, it has over 2 MiB" },
 };
 
+export const isStandIn = (table: string): boolean => Object.hasOwn(byStandIn, table);
+
 export const restored: Problem = { code: "restored", message: "it was settled before the device was restored" };
 
 const damaged: Problem = { code: "storage", message: "it was damaged on the device" };

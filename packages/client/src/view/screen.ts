@@ -17,6 +17,7 @@ import { idsIn } from "../write/ids.ts";
 import { guessedTable, type GuessedRow } from "../write/labels.ts";
 import { newLaunch } from "../write/launch.ts";
 import { Replica } from "../replica/replica.ts";
+import { newFormerRows } from "./former.ts";
 import { newKeptWrites } from "./kept.ts";
 import { newSettledWrites } from "../write/copies.ts";
 import { newWrittenRows } from "./written.ts";
@@ -93,6 +94,9 @@ export class Screen {
   readonly kept = newKeptWrites();
   readonly written = newWrittenRows();
   readonly settled = newSettledWrites();
+  readonly former = newFormerRows();
+  /** The epoch of `basis`. */
+  #epoch: string | undefined;
   ended = false;
   readonly #app: App;
   /** How the rows' layout fits the app. */
@@ -194,6 +198,7 @@ export class Screen {
     }
     let { replica } = this;
     const undo = replica.undoer();
+    const noteLost = this.basis && this.#epoch !== state.position.epoch && this.former.before(replica, this.basis);
     for (const change of changes) {
       try {
         this.#apply(change);
@@ -203,7 +208,8 @@ export class Screen {
       }
     }
     if (this.sound && this.replica.digest === state.digest) {
-      this.basis = basisOf(state);
+      if (noteLost) noteLost(this.replica);
+      [this.basis, this.#epoch] = [basisOf(state), state.position.epoch];
       this.#showMisfit();
       if (preview) this.replica.adopt(preview);
       return true;
@@ -277,6 +283,7 @@ export class Screen {
     if (wipe) this.#empty();
     if (wipe) this.kept.clear();
     this.settled.clear();
+    this.former.clear();
     this.status.set({ connection: "stopped", error: reason, progress: undefined });
     this.show();
   }

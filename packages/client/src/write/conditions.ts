@@ -155,6 +155,19 @@ function expectations(schema: Schema, screen: Screen, condition: Condition, layi
   return given ? onRow(source!, given, beneathRow.get(given)) : onCopy(screen, subject, condition, pending);
 }
 
+/** The basis of a seen row that may be from before a restore, unless it has just the values that the row has now. */
+export function formerBasis(schema: Schema, screen: Screen, conditions: readonly Condition[]): string | undefined {
+  for (const condition of conditions.filter(({ seen }) => seen)) {
+    const subject = subjectOf(schema, screen, condition);
+    const { name, table, ids, row } = subject;
+    const basis = ids.map((id) => screen.former.basisOf(name, id)).find(Boolean);
+    if (!basis) continue;
+    const [seen, now] = [condition.seen!, row ? table!.pick(row) : {}].map(spellingOf(table!, subject).spell);
+    if (!row || [...seen!].some(([column, cell]) => now!.get(column) !== cell)) return basis;
+  }
+  return undefined;
+}
+
 /** It throws if the app has not been shown one of the values. */
 export function conditionOps(schema: Schema, screen: Screen, conditions: readonly Condition[], laying = false): Op[] {
   return conditions.flatMap((condition) => expectations(schema, screen, condition, laying));

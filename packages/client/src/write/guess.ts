@@ -49,7 +49,7 @@ export interface WriteBody {
   /** Only a write that an earlier release stored has these: see storage/nameless.ts. */
   readonly follows?: readonly string[] | undefined;
   readonly retryOps?: readonly Op[] | undefined;
-  /** The basis of a server's snapshot that the page showed. */
+  /** The basis of a server's snapshot that the page showed, or of a form's row from before a restore. */
   readonly rendered?: string | undefined;
   /** It is never sent from a device without that origin, as an earlier release's write may have been. */
   readonly traced?: boolean | undefined;
