@@ -6,7 +6,8 @@ test("a write fails with the temporary id of a row that another process has save
   const { rig, connect, elsewhere, strays } = await startPins();
   const task = connect().insert("task", {});
   await expect.poll(() => rig.saved("SELECT count(*) FROM task")).toEqual(["1"]);
-  const other = await elsewhere();
+  const other = await elsewhere(1, { mutators: { async pin() {} } });
+  expect(await other.mutate.pin({ url: `/tasks/${task.id}` }).outcome).toMatchObject({ code: "missing_id" });
   const pins = [task.id, task.id + 1n].map((id, i) => other.insert("pin", { id: i, task_id: id }).outcome);
   expect(await Promise.all(pins)).toMatchObject([{ code: "missing_id" }, { status: "saved" }]);
   // Or one user could keep any number out of the others' writes.

@@ -1,5 +1,6 @@
 /** The text messages that a node sends. */
 import type { Problem } from "../api.ts";
+import type { Tried } from "../storage/storage.ts";
 import type { Place } from "./place.ts";
 
 export interface Welcome {
@@ -16,6 +17,7 @@ export interface Welcome {
   readonly node?: string;
   readonly presence?: boolean;
   readonly parts?: boolean;
+  readonly tried?: Tried;
   readonly former?: Readonly<Record<string, number>>;
 }
 

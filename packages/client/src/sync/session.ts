@@ -160,6 +160,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       line: state.line,
       settled: outbox.acknowledged(stored),
       former: formerClients(state),
+      held_runs: outbox.heldRuns(),
       movable: link.movable || undefined,
       places: !config.once || undefined,
       spare: (!config.once && link.keepsSpare) || undefined,
@@ -281,6 +282,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     const named = !state.client;
     state.client = welcome.client;
     if (hearOfFormer(state, message.former) || named) touch();
+    if (outbox.hearOfTries(message.tried)) touch();
   }
 
   function receiveError(received: NodeError): void {
