@@ -35,6 +35,8 @@ type Failure struct {
 	What  string        `json:"what"` // as in "update job, insert part", or "mutator assign"
 	Code  protocol.Code `json:"code"`
 	Count int           `json:"count"`
+	// Omitted counts the user's earlier failures of other kinds, whose place it has taken.
+	Omitted int `json:"omitted,omitempty"`
 }
 
 // Log has a node's failures.
@@ -74,10 +76,10 @@ func (l *Log) remember(f Failure) {
 		if had.User != f.User {
 			continue
 		} else if had.What == f.What && had.Code == f.Code {
-			f.Count, evicted = had.Count+1, i
+			f.Count, f.Omitted, evicted = had.Count+1, had.Omitted, i
 			break
 		} else if ofUser++; ofUser == keptOfUser {
-			evicted = i
+			f.Omitted, evicted = had.Count+had.Omitted, i
 		}
 	}
 	if evicted < 0 && len(l.latest) == Kept {

@@ -27,6 +27,13 @@ func TestAFloodIsBoundedAndHidesNoOtherUser(t *testing.T) {
 		if last := latest[len(latest)-1]; len(latest) != keptOfUser+1 || last.User != "maria" || last.Count != 2 {
 			t.Errorf("it remembers %v", latest)
 		}
+		counted := 0
+		for _, f := range latest {
+			counted += f.Count + f.Omitted
+		}
+		if counted != 5002 {
+			t.Errorf("it accounts for %d failures", counted)
+		}
 		if lines() != ofAUser+2 || out.Len() > 400*lines() || !strings.HasSuffix(out.String(), fmt.Sprintf("unlogged_before=%d\n", 5000-ofAUser)) {
 			t.Errorf("it logged:\n%s", &out)
 		}

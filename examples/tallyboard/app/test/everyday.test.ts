@@ -104,6 +104,11 @@ test("an offline edit is marked, does not undo a later one, and can be kept all 
   await tab.button("Go online").click();
   await expect.poll(tab.kept).toEqual(["RejectedStatus “In progress”"]);
   await tab.button("Status: Done").waitFor();
+  await tab.page.getByText("The issue is “Stale”, and is now “Done”.").waitFor();
+  const size = tab.page.viewportSize()!;
+  await tab.page.setViewportSize({ width: 390, height: 800 });
+  await tab.button("1 not saved").waitFor();
+  await tab.page.setViewportSize(size);
   await marks(tab).toBe(0);
   await tab.button("Keep mine").click();
   await saved("SELECT status FROM issue WHERE id = $1", id).toEqual(["1"]);
@@ -189,6 +194,9 @@ test("with no node in reach, counts and lists say that they are only the device'
     .getByText(/^\d+ on this device$/)
     .waitFor();
   await column.getByText("That is all on this device").waitFor();
+  await tab.page.getByRole("link", { name: "Dashboard" }).click();
+  const months = tab.page.getByRole("region", { name: "Busiest months" });
+  await months.getByText("This counts only what is on this device").waitFor();
 });
 
 test("the inbox has one row for each event, also for the assignment of a new issue", async () => {
@@ -206,7 +214,40 @@ test("the inbox has one row for each event, also for the assignment of a new iss
   const key = await hers.page.locator(".heading .key").innerText();
   await hers.page.goto("/project/2/list");
   await hers.page.getByRole("searchbox").fill(` ${key.toLowerCase()} `);
-  await expect.poll(() => hers.page.locator(".row a").allInnerTexts()).toEqual(["For Ben"]);
+  const found = () => expect.poll(() => hers.page.locator(".row a").allInnerTexts());
+  await found().toEqual(["For Ben"]);
+  await hers.page.getByRole("searchbox").fill(key.replace(/.*-/, "XYZ-"));
+  await found().toEqual([]);
+  await hers.page.getByRole("searchbox").fill(key.replace(/.*-/, ""));
+  await found().toEqual(["For Ben"]);
+});
+
+test("offline changes of labels and watches are marked, and the list of users says why it is short", async () => {
+  const tab = await open(ada, (await newIssue("Marked")).path);
+  await tab.page.getByText("No comments yet").waitFor();
+  await goOffline(tab);
+  await tab.button("Watch this issue").click();
+  await tab.button("Labels").click();
+  await tab.page.getByRole("option").first().click();
+  await marks(tab).toBe(2);
+  await tab.page.keyboard.press("Escape");
+  tab.page.removeAllListeners("console"); // the browser logs a failed request as an error
+  await tab.page.route("**/api/people", (route) => route.abort());
+  await tab.button("Switch user").click();
+  await tab.page.getByText("Other users are listed once you are online").waitFor();
+});
+
+test("a draft that rests is not typing, and one that a tab has sent leaves the other", async () => {
+  const { path } = await newIssue("Drafted");
+  const [hers, his] = [await open(ada, path), await open(ben, path)];
+  const other = await Tab.open(hers.page.context(), ada, path);
+  const draft = (tab: Tab) => tab.page.getByPlaceholder("Leave a comment");
+  const typing = his.page.getByText("is typing");
+  await expect.poll(async () => (await draft(hers).pressSequentially("a"), typing.count())).toBe(1);
+  await typing.waitFor({ state: "detached" });
+  await expect.poll(() => draft(other).inputValue()).toMatch(/^a+$/);
+  await hers.button("Comment").click();
+  await expect.poll(() => draft(other).inputValue()).toBe("");
 });
 
 test("a picker finds a name without its accents", async () => {
@@ -268,6 +309,8 @@ test("on a phone the status comes before the comments, and a long address stays 
   const [status, comments] = [tab.button(/^Status/), tab.page.getByRole("heading", { name: "Comments" })];
   expect((await status.boundingBox())!.y).toBeLessThan((await comments.boundingBox())!.y);
   await tab.page.goto("/project/2/board");
+  const search = (await tab.page.getByRole("searchbox").boundingBox())!;
+  expect(search.x + search.width).toBeLessThan(390);
   const card = tab.page.locator(".card", { hasText: title });
   expect(await card.evaluate((card) => [card.scrollWidth <= card.clientWidth, card.clientWidth < 390])).toEqual([
     true,

@@ -181,7 +181,7 @@ function showFailedWrites(writes) {
       el("code", "", w.user),
       w.what,
       pill(w.code),
-      count(w.count),
+      w.omitted ? `${count(w.count)}, and ${count(w.omitted)} of other kinds` : count(w.count),
       new Date(w.time).toLocaleString(),
       w.node,
     ]),

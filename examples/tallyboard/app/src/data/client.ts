@@ -11,7 +11,9 @@ if (asked && /^\d+$/.test(asked)) sessionStorage.setItem("user", asked);
 export const me = BigInt(sessionStorage.getItem("user") ?? 1);
 
 export async function api(path: string): Promise<Response> {
-  const response = await fetch(`/api/${path}`);
+  const response = await fetch(`/api/${path}`).catch((cause) => {
+    throw new Error("Tallyboard’s server is out of reach.", { cause });
+  });
   if (!response.ok) throw new Error(`the backend answered ${response.status}`);
   return response;
 }

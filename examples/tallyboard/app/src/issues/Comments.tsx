@@ -1,6 +1,6 @@
 import { usePages } from "@levada/react";
 import { Trash2 } from "lucide-react";
-import { useState, type ReactNode } from "react";
+import { useEffect, useState, type ReactNode } from "react";
 import { client, drafts, me, now } from "../data/client.ts";
 import { queries } from "../data/queries.ts";
 import { newId, type Person } from "../data/schema.ts";
@@ -40,7 +40,7 @@ export function Comment({ comment: { id, author_id, author, body, created_at }, 
           <strong>{author?.name}</strong>
           {children}
           <Ago time={created_at} />
-          <Unsaved table="comment" id={id} />
+          <Unsaved table="comment" row={{ id }} />
           {author_id === me && (
             <button className="tool" aria-label="Delete comment" onClick={remove}>
               <Trash2 />
@@ -53,9 +53,14 @@ export function Comment({ comment: { id, author_id, author, body, created_at }, 
   );
 }
 
-/** A text that is still there after the user has left the page. */
+/** A text that is still there after the user has left the page. Their tabs share it, so none sends it a second time. */
 function useDraft(name: string) {
   const [text, setText] = useState(() => localStorage.getItem(drafts + name) ?? "");
+  useEffect(() => {
+    const follow = () => setText(localStorage.getItem(drafts + name) ?? "");
+    addEventListener("storage", follow);
+    return () => removeEventListener("storage", follow);
+  }, [name]);
   const set = (next: string) => {
     setText(next);
     if (next) localStorage.setItem(drafts + name, next);
@@ -64,8 +69,19 @@ function useDraft(name: string) {
   return [text, set] as const;
 }
 
+/** Whether the user has typed here in the last few seconds. */
+function useTyping() {
+  const [keys, setKeys] = useState(0);
+  useEffect(() => {
+    const timer = setTimeout(setKeys, 5000, 0);
+    return () => clearTimeout(timer);
+  }, [keys]);
+  return [keys > 0, () => setKeys(keys + 1)] as const;
+}
+
 function Composer({ issueId }: { issueId: bigint }) {
   const [body, setBody] = useDraft(`comment on ${issueId}`);
+  const [typing, typed] = useTyping();
   const send = () => {
     if (!body.trim()) return;
     client.mutate.comment({ id: newId(), issueId, body: body.trim(), at: now().toISOString() });
@@ -76,12 +92,12 @@ function Composer({ issueId }: { issueId: bigint }) {
       <textarea
         placeholder="Leave a comment…"
         value={body}
-        onChange={(event) => setBody(event.target.value)}
+        onChange={(event) => (typed(), setBody(event.target.value))}
         onKeyDown={(event) => event.key === "Enter" && (event.ctrlKey || event.metaKey) && send()}
       />
       <footer>
         <span className="grow faint">The assignee and watchers will be told.</span>
-        <Viewers issueId={issueId} typing={body !== ""} />
+        <Viewers issueId={issueId} typing={typing && body !== ""} />
         <button className="button primary" disabled={!body.trim()} onClick={send}>
           Comment
         </button>

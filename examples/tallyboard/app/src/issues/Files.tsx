@@ -47,7 +47,7 @@ function Tile({ row: { id, file, name, type, author_id } }: { row: Answer<typeof
         <span className="grow clip" title={name}>
           {name}
         </span>
-        <Unsaved table="attachment" id={id} />
+        <Unsaved table="attachment" row={{ id }} />
         {author_id === me && (
           <button className="tool" aria-label={`Remove ${name}`} onClick={remove}>
             <X />

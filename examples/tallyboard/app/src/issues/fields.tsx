@@ -71,6 +71,8 @@ export function Labels({ issue }: Props) {
   return issue.labels.map(({ label }) => label && <LabelChip key={label.id} label={label} />);
 }
 
+export const prefixOf = (project: Project | undefined) => project?.name.slice(0, 3).toUpperCase() ?? "";
+
 export function IssueKey({ issue }: { issue: { id: bigint; project: Project | undefined } }) {
-  return <span className="key">{`${issue.project?.name.slice(0, 3).toUpperCase() ?? ""}-${issue.id}`}</span>;
+  return <span className="key">{`${prefixOf(issue.project)}-${issue.id}`}</span>;
 }

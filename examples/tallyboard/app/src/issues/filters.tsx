@@ -6,6 +6,7 @@ import { useSearchParams } from "wouter";
 import { queries, type IssueFilters } from "../data/queries.ts";
 import { priorities, statuses } from "../data/schema.ts";
 import { Picker } from "../ui/Picker.tsx";
+import { prefixOf } from "./fields.tsx";
 import { LabelMenu, PersonMenu, PriorityMenu, StatusMenu } from "./menus.tsx";
 
 function useFilters() {
@@ -30,15 +31,23 @@ function useFilters() {
   };
 }
 
+/** The issue whose key or number a text is, if the list can have it. Any other text is looked for in titles. */
+function useNamedIssue(text: string, project: bigint | undefined): bigint | undefined {
+  const [, prefix, number] = /^\s*(?:(\p{L}{1,3})-|#)?(\d{1,18})\s*$/u.exec(text) ?? [];
+  const { data: issue } = useQuery(number ? queries.issue({ id: BigInt(number) }) : undefined);
+  if (!issue || (project ?? issue.project_id) !== issue.project_id) return undefined;
+  return !prefix || prefix.toUpperCase() === prefixOf(issue.project) ? issue.id : undefined;
+}
+
 /** The filters that are set, as the params of a declared query. */
-export function useIssueFilters(): IssueFilters {
+export function useIssueFilters(project?: bigint): IssueFilters {
   const { text, status, priority, label, assignee } = useFilters();
   const unlessEmpty = <T,>(list: T[]) => (list.length > 0 ? list : undefined);
   const people = assignee.filter((id) => id !== null);
-  const key = /^\s*\p{L}{1,3}-(\d{1,18})\s*$/u.exec(text)?.[1];
+  const id = useNamedIssue(text, project);
   return {
-    id: key ? BigInt(key) : undefined,
-    words: (!key && text) || undefined,
+    id,
+    words: (id === undefined && text) || undefined,
     statuses: unlessEmpty(status),
     priorities: unlessEmpty(priority),
     labels: unlessEmpty(label),

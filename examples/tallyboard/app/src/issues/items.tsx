@@ -36,7 +36,7 @@ export const IssueCard = memo(function IssueCard({ issue }: { issue: ShownIssue 
     >
       <header>
         <IssueKey issue={issue} />
-        <Unsaved table="issue" id={issue.id} />
+        <Unsaved table="issue" row={{ id: issue.id }} />
         <Ago time={issue.updated_at} />
         <AssigneeField issue={issue} />
       </header>
@@ -60,7 +60,7 @@ const IssueRow = memo(function IssueRow({ issue }: { issue: ShownIssue }) {
       <Link className="cover grow clip" href={`/issue/${issue.id}`}>
         {issue.title}
       </Link>
-      <Unsaved table="issue" id={issue.id} />
+      <Unsaved table="issue" row={{ id: issue.id }} />
       <Labels issue={issue} />
       <AssigneeField issue={issue} />
       <Ago time={issue.updated_at} />

@@ -6,7 +6,7 @@ import { Link } from "wouter";
 import { queries } from "../data/queries.ts";
 import { Ago } from "../ui/Ago.tsx";
 import { Avatar } from "../ui/badges.tsx";
-import { Nothing } from "../ui/Endless.tsx";
+import { Nothing, useCutOff } from "../ui/Endless.tsx";
 
 const { timeZone: zone } = Intl.DateTimeFormat().resolvedOptions();
 const month = new Intl.DateTimeFormat("en", { month: "long", year: "numeric", timeZone: "UTC" });
@@ -66,11 +66,13 @@ interface PanelProps<Row> {
 /** It is dimmed while it is only the device's best estimate. */
 function Panel<Row>({ title, query, empty, children }: PanelProps<Row>) {
   const result = useQuery(query);
+  const cutOff = useCutOff(result);
   return (
     <section aria-label={title}>
       <h2>{title}</h2>
       <ol aria-busy={result.status === "partial"}>{children(result.data)}</ol>
       {result.data.length === 0 && <Nothing result={result} empty={empty} />}
+      {result.data.length > 0 && cutOff && <p className="footnote">This counts only what is on this device.</p>}
     </section>
   );
 }

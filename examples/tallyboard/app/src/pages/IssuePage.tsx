@@ -54,7 +54,7 @@ export function IssuePage({ id }: { id: bigint }) {
         )}
         <ChevronRight />
         <IssueKey issue={issue} />
-        <Unsaved table="issue" id={id} />
+        <Unsaved table="issue" row={{ id }} />
         <span className="grow" />
         <button className="tool" aria-label="Delete issue" title="Delete issue" onClick={remove}>
           <Trash2 />
@@ -87,6 +87,7 @@ export function IssuePage({ id }: { id: bigint }) {
 
 function Properties({ issue }: { issue: ShownIssue }) {
   const { data: watchers } = useQuery(queries.watchers({ issue: issue.id }));
+  const { data: offered } = useQuery(queries.labels({ project: issue.project_id }));
   const watching = watchers.some(({ person_id }) => person_id === me);
   const labels = issue.labels.map(({ label_id }) => label_id);
   const toggleLabel = (label_id: bigint) =>
@@ -98,7 +99,12 @@ function Properties({ issue }: { issue: ShownIssue }) {
       <StatusField issue={issue} wide />
       <PriorityField issue={issue} wide />
       <AssigneeField issue={issue} wide />
-      <h2>Labels</h2>
+      <h2>
+        Labels
+        {offered.map(({ id }) => (
+          <Unsaved key={id} table="issue_label" row={{ issue_id: issue.id, label_id: id }} />
+        ))}
+      </h2>
       <Picker
         label="Labels"
         className={labels.length ? "quiet labels" : "quiet faint"}
@@ -115,7 +121,10 @@ function Properties({ issue }: { issue: ShownIssue }) {
       >
         <LabelMenu project={issue.project_id} chosen={labels} onChoose={toggleLabel} staysOpen />
       </Picker>
-      <h2>Watchers</h2>
+      <h2>
+        Watchers
+        <Unsaved table="watcher" row={{ issue_id: issue.id, person_id: me }} />
+      </h2>
       <ul>
         {watchers.map(({ person_id, person }) => (
           <li key={person_id}>

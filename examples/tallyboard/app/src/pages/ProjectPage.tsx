@@ -22,7 +22,7 @@ const tabs = [
 
 export function ProjectPage({ id, tab }: { id: bigint; tab: string }) {
   const result = useQuery(queries.project({ id }));
-  const filters = useIssueFilters();
+  const filters = useIssueFilters(id);
   const search = useSearch();
   const project = result.data;
   if (!project) return <Nothing result={result} empty="There is no such project, or you are not in it" />;

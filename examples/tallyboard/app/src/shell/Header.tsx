@@ -1,5 +1,5 @@
 import type { Status } from "@levada/client";
-import { useQuery, useStatus } from "@levada/react";
+import { useKeptWrites, useQuery, useStatus } from "@levada/react";
 import { Megaphone, Menu, Wifi, WifiOff } from "lucide-react";
 import { useEffect, useState } from "react";
 import { client } from "../data/client.ts";
@@ -9,6 +9,7 @@ import { queries } from "../data/queries.ts";
 export function Header({ onMenu }: { onMenu(): void }) {
   const { data: company } = useQuery(queries.header);
   const status = useStatus();
+  const kept = useKeptWrites().length;
   const offline = status.connection === "offline";
   const notice = noticeOf(status, useStalled());
   return (
@@ -16,6 +17,11 @@ export function Header({ onMenu }: { onMenu(): void }) {
       <button className="tool menu" aria-label="Menu" onClick={onMenu}>
         <Menu />
       </button>
+      {kept > 0 && (
+        <button className="badge" onClick={onMenu}>
+          {kept} not saved
+        </button>
+      )}
       <Megaphone />
       <strong>{company?.name}</strong>
       <p className="grow clip" key={company?.headline}>

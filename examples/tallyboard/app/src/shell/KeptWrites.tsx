@@ -1,7 +1,11 @@
-import { useKeptWrites } from "@levada/react";
+import type { FailedWrite } from "@levada/client";
+import { useKeptWrites, useQuery } from "@levada/react";
 import type { ReactNode } from "react";
+import { Link } from "wouter";
+import { queries } from "../data/queries.ts";
+import { statuses } from "../data/schema.ts";
 import { ignoreRestOfDoubleClick } from "../ui/clicks.ts";
-import { whatFailed, whyFailed } from "./failures.ts";
+import { issueOf, whatFailed, whyFailed } from "./failures.ts";
 
 /** The changes that were held or rejected. They stay on the device until the user decides. */
 export function KeptWrites() {
@@ -20,9 +24,24 @@ export function KeptWrites() {
         >
           {whyFailed(write)}
           {write.maybeSaved && " It may be saved already, so look before you retry."}
+          <Subject write={write} />
         </Entry>
       ))}
     </section>
+  );
+}
+
+/** The issue as it is now, so that the user sees what "Keep mine" would replace. */
+function Subject({ write }: { write: FailedWrite }) {
+  const id = issueOf(write);
+  const { data: issue } = useQuery(id === undefined ? undefined : queries.issue({ id }));
+  if (!issue) return null;
+  return (
+    <>
+      {" "}
+      The issue is <Link href={`/issue/${issue.id}`}>“{issue.title}”</Link>
+      {write.code === "changed" && `, and is now “${statuses[issue.status]}”`}.
+    </>
   );
 }
 

@@ -6,6 +6,7 @@ import { api, client, me, switchUser, wipe } from "../data/client.ts";
 import { queries } from "../data/queries.ts";
 import { OpenNewIssue } from "../issues/NewIssue.tsx";
 import { Avatar, Emblem } from "../ui/badges.tsx";
+import { useCutOff } from "../ui/Endless.tsx";
 import { Menu, Picker } from "../ui/Picker.tsx";
 import { KeptWrites } from "./KeptWrites.tsx";
 import { SyncPanel } from "./SyncPanel.tsx";
@@ -80,18 +81,27 @@ async function wipeCopy() {
 
 function UserMenu() {
   const [ids, setIds] = useState([me]);
+  const [unreached, setUnreached] = useState(false);
   useEffect(() => {
-    api("people").then(async (response) => setIds((await response.json()).map(BigInt)), console.warn);
+    api("people").then(
+      async (response) => setIds((await response.json()).map(BigInt)),
+      () => setUnreached(true),
+    );
   }, []);
-  const { data: people } = useQuery(queries.people({ ids }));
+  const result = useQuery(queries.people({ ids }));
+  const people = result.data;
+  const lacksSome = (useCutOff(result) && people.length < ids.length) || unreached;
   const choices = people.map((person) => ({ name: person.name, value: person.id, icon: <Avatar person={person} /> }));
   const wiping = { name: "Wipe this device’s copy", value: null, icon: <Eraser className="faint" /> };
   return (
-    <Menu
-      placeholder="Switch to…"
-      choices={[...choices, wiping]}
-      chosen={[me]}
-      onChoose={(user) => (user === null ? wipeCopy() : switchUser(user))}
-    />
+    <>
+      <Menu
+        placeholder="Switch to…"
+        choices={[...choices, wiping]}
+        chosen={[me]}
+        onChoose={(user) => (user === null ? wipeCopy() : switchUser(user))}
+      />
+      {lacksSome && <p className="footnote">Other users are listed once you are online.</p>}
+    </>
   );
 }

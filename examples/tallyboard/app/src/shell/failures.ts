@@ -35,6 +35,13 @@ export function whatFailed({ mutator, args, ops }: FailedWrite): string {
   return byMutator[mutator!]?.(args as Fields) ?? byOperation[`${verb} ${op[verb!]}`]?.(op.row) ?? "A change";
 }
 
+/** The issue that a write was about, unless it was to make that. */
+export function issueOf({ args, ops }: FailedWrite): bigint | undefined {
+  const { update, row } = Object(ops?.[0]);
+  const id = Object(args).issueId ?? (update === "issue" ? row.id : row?.issue_id);
+  return id === undefined ? undefined : BigInt(id);
+}
+
 const reasons: Fields = {
   not_found: "What it belongs to was deleted, or you have left its project.",
   forbidden: "You are not allowed to do that.",
