@@ -19,7 +19,7 @@ A tester showed one, which holds bytes until the close. A worse one drops what t
 A socket is **proven** by a frame that comes a second after its first patch, while nothing that the client sent is in doubt. Two in a row that end unproven, with no word from their node, send the client to HTTP.
 As before, that takes a node which says by HTTP that it is calm, so a crowd or a slow node sends nobody there.
 
-The way up needs a receipt. The client already got long frames in parts, and now sends them so too. The node confirms each, and an empty part is the question "have you had all before this?".
+The way up needs a receipt. The client already got long frames in parts, and now sends them so too. The node confirms each, and an `ask` is the question "have you had all before this?".
 The client asks only if it still waits for something after a beat, so a write that is saved promptly costs nothing.
 
 The question may be far behind in a slow link, or behind writes that wait for a lock. So the node repeats its last receipt in each beat in which it has read a byte, or has chosen not to read.

@@ -295,6 +295,9 @@ type Got struct {
 	Settled uint64 `json:"settled,omitempty"`
 }
 
+// Ask counts as a part, and so has a node answer with Got once it has read the messages before.
+type Ask struct{}
+
 // Large announces a long frame to a client that takes no parts.
 type Large struct {
 	Bytes int `json:"bytes"`
@@ -342,6 +345,7 @@ func (*Move) messageType() string        { return "move" }
 func (*Whole) messageType() string       { return "whole" }
 func (*Compare) messageType() string     { return "compare" }
 func (*Compared) messageType() string    { return "compared" }
+func (*Ask) messageType() string         { return "ask" }
 func (*Got) messageType() string         { return "got" }
 func (*Large) messageType() string       { return "large" }
 func (u *Unknown) messageType() string   { return u.Type }
@@ -390,6 +394,8 @@ func newMessage(name string) Message {
 		return new(Compare)
 	case "compared":
 		return new(Compared)
+	case "ask":
+		return new(Ask)
 	case "got":
 		return new(Got)
 	case "large":

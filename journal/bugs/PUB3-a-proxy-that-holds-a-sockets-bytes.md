@@ -10,4 +10,4 @@
 
 **Tests.** packages/client/test/middlebox.test.ts.
 
-**Cost.** A client that waits for an answer for over a beat sends an empty part, and gets one short frame.
+**Cost.** A client that waits for an answer for over a beat sends an `ask`, and gets one short frame.

@@ -47,8 +47,8 @@ class Socket {
     sockets.set(this.id, this);
     void host("dial", this.id, url, protocols);
   }
-  send(text: string) {
-    void host("send", this.id, text);
+  send(frame: string | Uint8Array) {
+    void host("send", this.id, typeof frame === "string" ? frame : Array.from(frame));
   }
   close() {
     void host("hangUp", this.id);

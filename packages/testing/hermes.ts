@@ -76,7 +76,8 @@ export class Hermes {
       ...services,
       sleep: (ms: number) => new Promise((resolve) => setTimeout(resolve, ms).unref()),
       dial: (id: number, url: string, protocols?: string[]) => this.#dial(id, url, protocols),
-      send: (id: number, text: string) => this.#sockets.get(id)!.send(text),
+      send: (id: number, frame: string | number[]) =>
+        this.#sockets.get(id)!.send(typeof frame === "string" ? frame : Buffer.from(frame)),
       hangUp: (id: number) => this.#sockets.get(id)!.terminate(),
       returned: (id: number, value: unknown, error?: string) => this.#calls.get(id)!(value, error),
       failed: (error: string) => void errors.push(error),

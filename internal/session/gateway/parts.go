@@ -29,7 +29,7 @@ func (r *reader) takePart(frame []byte, limit int) (whole []byte, err error) {
 	} else if len(u.partial)+len(bytes) > limit {
 		return nil, errTooLong(limit)
 	}
-	socket.Send(&protocol.Got{Parts: u.parts.Add(1)})
+	r.confirm()
 	if u.partial = append(u.partial, bytes...); last {
 		whole, u.partial, u.renewedAt = u.partial, nil, 0
 		return whole, r.countText(whole)
@@ -39,6 +39,8 @@ func (r *reader) takePart(frame []byte, limit int) (whole []byte, err error) {
 	}
 	return nil, nil
 }
+
+func (r *reader) confirm() { r.input.socket.Send(&protocol.Got{Parts: r.upload.parts.Add(1)}) }
 
 // beginInput repeats the last receipt in each beat until endInput, unless the session is waiting in vain for its client.
 // A client's next part may be far behind in a slow link, or behind messages that wait for their user's rate.

@@ -113,7 +113,7 @@ func TestOtherMessagesPassOneThatComesInParts(t *testing.T) {
 		p, g := r.connect(helloInParts())
 		text, _ := protocol.Marshal(&protocol.Open{Queries: []protocol.Query{crowdQuery}})
 		p.sendPart(text[:9], false)
-		p.sendPart(nil, false)
+		p.send(&protocol.Ask{})
 		p.send(&protocol.Close{IDs: []uint32{7}})
 		for want := range uint64(2) {
 			if got := expect[*protocol.Got](p); got.Parts != want+1 {

@@ -141,6 +141,9 @@ func (c *arrival) askForContent() (_ protocol.Content, early []message, _ error)
 			return nil, nil, protocol.Errorf(protocol.BadMessage, "%.200s", err)
 		case m.Type == "have":
 			return m.Content, early, nil
+		case m.Type == "ask":
+			c.reader.confirm()
+			continue
 		case checkLength(m.Type, text) != nil:
 			return nil, nil, checkLength(m.Type, text)
 		case m.Type == "token" && c.reader.meter.payToRead(sched.TokenPrice):

@@ -250,6 +250,8 @@ func (c *session) handle(text []byte, heard time.Time) error {
 		if m.Settled > 0 && c.writes != nil {
 			c.writes.Acknowledge(m.Settled)
 		}
+	case *protocol.Ask:
+		c.reader.confirm()
 	case *protocol.Watched:
 		c.cover.Answer(c.server.spares.watcher.Peer(m.By))
 	case *protocol.Ping:
@@ -259,7 +261,7 @@ func (c *session) handle(text []byte, heard time.Time) error {
 	case *protocol.Verified:
 		return c.verification.takeAnswer()
 	default:
-		return protocol.Errorf(protocol.BadMessage, "after the hello, a client sends only open, close, write, token, got, compare, watched, ping, enter, here and leave")
+		return protocol.Errorf(protocol.BadMessage, "after the hello, a client sends only open, close, write, token, got, ask, compare, watched, ping, enter, here and leave")
 	}
 	return nil
 }

@@ -17,7 +17,7 @@ function join(s, user, url) {
       sockets.push(this);
     }
     send(frame) {
-      if (frame.startsWith('{"type":"hello"')) this.greetedAt = Date.now();
+      if (String(frame).startsWith('{"type":"hello"')) this.greetedAt = Date.now();
       super.send(frame);
     }
     emit(event, data, binary) {

@@ -30,8 +30,6 @@ function newBodySize(first: number) {
   return size;
 }
 
-export type Path = ReturnType<typeof newPath>;
-
 export function newPath() {
   const path = {
     up: newBodySize(FIRST_SENT_BYTES),

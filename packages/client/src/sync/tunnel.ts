@@ -17,7 +17,7 @@ import {
   UNTRIED_SENDS,
 } from "./limits.ts";
 import { meetNeighbours } from "./neighbours.ts";
-import type { BodySize, Path } from "./path.ts";
+import { newPath, type BodySize } from "./path.ts";
 import { joined } from "./wire.ts";
 
 const PREAMBLE = 1;
@@ -100,7 +100,7 @@ interface Direction {
 
 export type Tunnel = ReturnType<typeof openTunnel>;
 
-export function openTunnel(send: typeof fetch, url: string, path: Path) {
+export function openTunnel(send: typeof fetch, url: string, path = newPath()) {
   const requests = new Set<AbortController>();
   /** The request that waits for the node's bytes. */
   let waiting: AbortController | undefined;

@@ -2,7 +2,7 @@
  * What a client sends on one connection, and whether that arrives: see "Parts from the client" in protocol/README.md.
  *
  * A long message goes in parts, of which only a short time's worth are unanswered, so a fresh token never waits long behind
- * it. An empty part asks whether the messages before it have come.
+ * it. The node confirms each part, and each `ask`, which shows that the messages before it have come.
  */
 import { DEAF_PATIENCES, LEAST_WINDOW, PART_BYTES, QUEUED_MS, WHOLE_LENGTH } from "./limits.ts";
 import { LAST_PART, OF_TEXT, PART, joined } from "./wire.ts";
@@ -50,13 +50,16 @@ export function newUplink(takesParts: boolean, owner: Owner, events: Events) {
     events.unheard();
   }
 
-  function sendPart(bytes: Uint8Array, last: boolean): void {
+  /** Sends a frame that the node answers. */
+  function sendCounted(frame: string | Uint8Array<ArrayBuffer>): void {
     unasked = false;
     if (sentAt.push(performance.now()) === 1) wait();
-    owner.send(joined([Uint8Array.of(PART, last ? LAST_PART | OF_TEXT : OF_TEXT), bytes]));
+    owner.send(frame);
   }
 
-  const ask = () => sendPart(new Uint8Array(), false);
+  const ask = () => sendCounted('{"type":"ask"}');
+  const sendPart = (bytes: Uint8Array, last: boolean) =>
+    sendCounted(joined([Uint8Array.of(PART, last ? LAST_PART | OF_TEXT : OF_TEXT), bytes]));
 
   function pump(): void {
     for (let next; (next = waiting[0]) !== undefined;) {

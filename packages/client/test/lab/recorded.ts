@@ -1,4 +1,5 @@
 /** A client that tells all that lab/history records, through nothing but its public face. It runs in Node and in a tab. */
+import { newJoiner } from "../../../testing/parts.ts";
 import { mapValues, toLiteral, type QueryAst } from "../../src/query/ast.ts";
 import { toWire } from "../../src/query/names.ts";
 import { createClient, type ClientOptions, type Result, type Schema } from "../../src/index.ts";
@@ -34,6 +35,7 @@ function historyRows({ related = {}, aggregate, group }: QueryAst, answer: unkno
 function recordedSocket(Base: typeof WebSocket, nextNumber: () => number, record: (line: Line) => void, tap?: string) {
   return class extends Base {
     readonly #socket = nextNumber();
+    readonly #join = newJoiner();
     readonly #addr: string;
     #listener: ((event: MessageEvent) => void) | null = null;
 
@@ -59,10 +61,10 @@ function recordedSocket(Base: typeof WebSocket, nextNumber: () => number, record
       });
     }
 
-    override send(frame: string) {
-      const message = JSON.parse(frame);
-      if (message.type === "hello") record({ kind: "dialed", addr: this.#addr });
-      record({ kind: "sent", socket: this.#socket, message });
+    override send(frame: string | Uint8Array<ArrayBuffer>) {
+      const message = JSON.parse(this.#join(frame) ?? "null");
+      if (message?.type === "hello") record({ kind: "dialed", addr: this.#addr });
+      if (message) record({ kind: "sent", socket: this.#socket, message });
       super.send(frame);
     }
   };
