@@ -28,6 +28,8 @@ Reads of the copy for one more zone, of 200, on 40,000 events in 200 days. All o
 | a day's count | 406 | 200 |
 | 20 in the order of days, after a cursor | 603 | 21 |
 
+A third thing was shared too. A template that over 16 plans use stops asking each whether a change can concern it at all, and each zone is a plan. Plans that would give the same answer now count as one.
+
 A zone is the only parameter that an expression can have. The siblings are other ways to fill the same two budgets, such as a query's optional filters. Both budgets now favour what many use: see [LIM7](bugs/LIM7-zones-used-up-a-tables-routes.md) and [LIM1](bugs/LIM1-zones-took-a-declared-index.md).
 
 ## What is left

@@ -103,7 +103,7 @@ func (f *Filter) locate(v *View, n *Node, cells row.Row) position {
 
 // sieve returns the part of the Filter that needs no view's values, for a route.Template. It is nil if there is none.
 func (n *Node) sieve() func(*store.Change) bool {
-	tests := slices.DeleteFunc(slices.Clone(n.Source.Tests), func(test *query.Cond) bool { return !isConstant(test) })
+	tests := n.sievedTests()
 	if len(tests) == 0 && !n.ignoresSome() {
 		return nil
 	}
@@ -118,6 +118,14 @@ func (n *Node) sieve() func(*store.Change) bool {
 	return func(c *store.Change) bool {
 		return !n.ignores(c) && (len(tests) == 0 || passes(c.New.Row) || c.Alters(n.tested) && passes(c.Old.Row))
 	}
+}
+
+// sievedTests returns those that have no values, and are the same in every time zone.
+func (n *Node) sievedTests() []*query.Cond {
+	hasTwin := func(column int) bool { return n.Query.Table.Twin(column) != 0 }
+	return slices.DeleteFunc(slices.Clone(n.Source.Tests), func(test *query.Cond) bool {
+		return !isConstant(test) || slices.ContainsFunc(test.AppendColumns(nil), hasTwin)
+	})
 }
 
 var sieveFilters = sync.Pool{New: func() any { return new(Filter) }}

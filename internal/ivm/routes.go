@@ -1,6 +1,7 @@
 package ivm
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/ivm/route"
@@ -25,7 +26,7 @@ func (p *Plan) planRoutes() {
 		n.list.hasEvidence = n.list.hasEvidence || n.number < 0 && !n.Hidden || n.Query.Where.Mentions() ||
 			n.Query.Assertion != nil || n.isRanked()
 		n.routing = routing.Node{
-			Way: p.wayTo(n), Query: n.Query, Source: n.Source, Sieve: n.sieve(), Moves: p.MovesRows,
+			Way: p.wayTo(n), Query: n.Query, Source: n.Source, Sieve: n.sieve(), Moves: p.MovesRows, Judge: p.judgeOf(n),
 			IsRoot: n.Parent == nil, HearsAll: n.toOneParent || n.isPinned(),
 		}
 		if nodes = append(nodes, &n.routing); n.routing.Way == routing.ThroughParent {
@@ -39,6 +40,13 @@ func (p *Plan) planRoutes() {
 		}
 	}
 	p.Routing = routing.NewPlan(nodes, subqueries, p.secret)
+}
+
+// judgeOf names all that a node's sieve and the plan's MovesRows go by, for the node's table.
+func (p *Plan) judgeOf(n *Node) string {
+	t := n.Query.Table
+	tests, _, _ := query.Dissect(nil, nil, []*query.Query{{Table: t, Where: conjunction(n.sievedTests())}})
+	return fmt.Sprint(p.swappingOf(t).moves.Stored(t), n.ignoresSome(), n.heeds.Stored(t), tests)
 }
 
 func (p *Plan) wayTo(n *Node) routing.Way {

@@ -49,11 +49,20 @@ func (s Columns) WithOrder(order []row.Sort) Columns {
 	return s
 }
 
+// Stored returns the set with the stored columns on which its computed ones depend, in their place.
+func (s Columns) Stored(t *row.Table) Columns {
+	for _, column := range s.computed {
+		s = s.With(t.Computed(column).From...)
+	}
+	s.computed = nil
+	return s
+}
+
 // Alters reports whether the change adds or removes its row, or alters one of some columns. Thousands of views may ask
 // that, so the rows are compared only once. Any goroutine may call it.
 func (c *Change) Alters(columns Columns) bool {
-	for _, column := range columns.computed {
-		columns = columns.With(c.Table.Computed(column).From...)
+	if columns.computed != nil {
+		columns = columns.Stored(c.Table)
 	}
 	if c.Old.Row == nil || c.New.Row == nil || c.detoured&columns.bits != 0 {
 		return true

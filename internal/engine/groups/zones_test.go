@@ -109,6 +109,22 @@ func TestUsersInEveryZoneShareTheirRoutesAndIndexes(t *testing.T) {
 	}
 }
 
+func TestCountsInManyZonesLeaveOtherViewsTheShortcutsOfTheirTemplate(t *testing.T) {
+	hitsWith := func(zones int) int64 {
+		c := newCalendar(t, madeUpZones{})
+		c.commit(c.event(row.Insert, 1, 0, 0, 0))
+		for i := range 100 {
+			d := c.connect(i)
+			d.open(`{"from": "event", "where": {"and": [["calendar", "=", 0], ["id", "!=", {"param": "p"}]]}, "aggregate": ["count"]}`, -i)
+			d.open(eventsBy("day", `"where": ["calendar", "=", 7], "group": ["day"], "aggregate": ["count"]`), zoneName(i%zones))
+		}
+		c.wait(time.Second)
+		c.commit(c.event(row.Update, 1, 0, 5, 0))
+		return c.stats.Hits
+	}
+	atMost(t, "hits of a change that no query reads", hitsWith(100), hitsWith(1))
+}
+
 func TestOneUsersRareQueriesLeaveAPopularOneItsRoutes(t *testing.T) {
 	c := newCalendar(t, madeUpZones{})
 	d := c.connect(0)

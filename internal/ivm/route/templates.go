@@ -22,7 +22,19 @@ type templates struct {
 // templateUse is the templates of one name. It never changes.
 type templateUse struct {
 	*Template
-	all []*Template // one for each time that it was added
+	all    []*Template // one for each time that it was added
+	judges []*Template // one of those for each Judge
+}
+
+func newUse(all []*Template) *templateUse {
+	u := &templateUse{Template: all[0], all: all}
+	for _, t := range all {
+		isAlike := func(other *Template) bool { return t.Judge != "" && t.Judge == other.Judge }
+		if len(u.judges) <= mostAsked.Value() && !slices.ContainsFunc(u.judges, isAlike) {
+			u.judges = append(u.judges, t)
+		}
+	}
+	return u
 }
 
 var mostAsked = threshold.New("plans with one template", 16, 1)
@@ -30,13 +42,13 @@ var mostAsked = threshold.New("plans with one template", 16, 1)
 // sieves reports whether a change can concern none of the plans that have the template.
 func (u *templateUse) sieves(c *store.Change) bool {
 	passes := func(t *Template) bool { return t.Sieve == nil || t.Sieve(c) }
-	return !mostAsked.ExceededBy(len(u.all)) && !slices.ContainsFunc(u.all, passes)
+	return !mostAsked.ExceededBy(len(u.judges)) && !slices.ContainsFunc(u.judges, passes)
 }
 
 // movesNothing reports whether a change can concern only views that keep its row, in all the plans that have the template.
 func (u *templateUse) movesNothing(c *store.Change) bool {
 	moves := func(t *Template) bool { return t.Moves == nil || t.Moves(c) }
-	return !mostAsked.ExceededBy(len(u.all)) && !slices.ContainsFunc(u.all, moves)
+	return !mostAsked.ExceededBy(len(u.judges)) && !slices.ContainsFunc(u.judges, moves)
 }
 
 func placeOf(uses []*templateUse, t *Template) int {
@@ -51,12 +63,12 @@ var maxTemplates = threshold.New("templates of a table", 96, 2, 5)
 // AddTemplates has changes looked up under the templates of a plan that has so many users. It adds none, and reports false, if
 // that would give one of their tables too many.
 func (ts *templates) AddTemplates(added []*Template, users int) bool {
-	room := bits.Len(uint(users/2)) * maxTemplates.Value() / 12
+	room := min(bits.Len(uint(users/2)), 19) * maxTemplates.Value() / 12 // a changeKey has one byte for its template
 	return ts.edit(added, room, func(uses []*templateUse, i int, t *Template) []*templateUse {
 		if i < 0 {
-			return append(uses, &templateUse{t, []*Template{t}})
+			return append(uses, newUse([]*Template{t}))
 		}
-		uses[i] = &templateUse{uses[i].Template, append(slices.Clip(uses[i].all), t)}
+		uses[i] = newUse(append(slices.Clip(uses[i].all), t))
 		return uses
 	})
 }
@@ -69,7 +81,7 @@ func (ts *templates) RemoveTemplates(removed []*Template) {
 		if all = slices.Delete(all, place, place+1); len(all) == 0 {
 			return slices.Delete(uses, i, i+1)
 		}
-		uses[i] = &templateUse{all[0], all}
+		uses[i] = newUse(all)
 		return uses
 	})
 }

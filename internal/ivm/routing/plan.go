@@ -45,6 +45,7 @@ type Node struct {
 	Source *access.Source
 	Sieve  func(*store.Change) bool // for its templates; may be nil
 	Moves  func(*store.Change) bool // likewise
+	Judge  string                   // likewise
 	// Through has its subqueries that are routed through it.
 	Through []*Node
 	IsRoot  bool // it has no parent
@@ -213,6 +214,7 @@ func tokenTest(terms []access.Term, c *access.Cover) *query.Cond {
 // through that node.
 func (p *Plan) newSite(n *Node, t route.Template, terms []access.Term, through bool) *site {
 	t.Table, t.Columns, t.Sieve, t.Moves = n.Query.Table, columnsOf(terms), n.Sieve, n.Moves
+	t.Judge = n.Judge
 	s := &site{template: route.NewTemplate(t), bit: templateBit(len(p.Templates)), terms: terms, node: n}
 	p.Templates = append(p.Templates, s.template)
 	for _, sub := range n.Through {
