@@ -17,3 +17,5 @@ Less work for each arrival would, as would a smaller allowance, which honest arr
 **With one controller for arrivals,** the longest honest waits in two runs were 1.4 and 2.0 s. See [1053](../1053-overload-attacks-and-upgrades.md).
 
 **A search for a needless wait.** We read these traces again beside the rules for admission. The core is busy all through the wait, with work that each account may ask for. Only smaller allowances would change that, so we changed nothing, and made no new run.
+
+**With slices that end by the clock** ([3381](../3381-a-slice-ends-by-the-clock.md)), two runs had 30 and 15 waits of over a second, and no refusal. The longest were first loads, of 1.9 and 1.6 s. At the 99th percentile, commits took 679 and 583 ms. So no unpriced work is behind it, and the reason above stands.

@@ -11,3 +11,7 @@
 **What failed.** We tried to show it on the hub's simulated core, with 5,000 clients and 20,000 changed rows. That took only 60 simulated ms.
 
 **Test.** `lab/known/n41.sh`, which is expected to fail.
+
+**Measured again.** Since [2940](../2940-the-order-of-a-burst.md), a view looks only for its own rows among such updates, so the cause above is gone. In four runs, other commits took at most 768, 592, 912 and 920 ms, and so the test passed. Clients that the job does not touch waited 313 to 430 ms.
+The job itself reached its last client after 1.1 to 1.2 s. On the node's one core, each job takes about 0.2 s to apply, 0.17 to match, 0.35 to swap rows into views, and the rest for patches and sending. No part is a third, and all of it is for rows that clients show.
+It stays open, since a slower core or a larger job passes the second.

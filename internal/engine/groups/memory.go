@@ -124,8 +124,7 @@ func (c *cull) takeFromSharers(v *views.View) {
 			continue
 		}
 		for _, s := range slices.Backward(slices.Clone(g.queries.all)) {
-			has := false
-			if s.views(func(other *views.View) { has = has || other == v }); has {
+			if s.parts[0].View == v || s.parts[1].View == v {
 				s.giveUp(errNoMemory)
 				c.losers[g.user] = true
 			}
@@ -166,11 +165,11 @@ func (u *user) shed(bytes int, sizeOf func(*views.View) int, reason error) (shar
 	slices.SortStableFunc(victims, func(a, b victim) int { return cmp.Or(isOpen(a)-isOpen(b), b.size-a.size) })
 	target := u.Memory - bytes
 	for _, v := range victims {
-		v.views(func(view *views.View) {
-			if view.IsShared() && v.expires == 0 && 2*view.Size() > v.size {
-				shared = append(shared, view)
+		for _, part := range v.parts { // and no gate, which all of a user's queries may have
+			if part.View != nil && part.IsShared() && v.expires == 0 && 2*part.Size() > v.size {
+				shared = append(shared, part.View)
 			}
-		})
+		}
 		v.giveUp(reason)
 		if bytes -= v.size; u.Memory <= target || bytes <= 0 && len(shared) > 0 {
 			return shared
