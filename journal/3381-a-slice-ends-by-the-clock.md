@@ -30,6 +30,7 @@ Work is counted in prices, so that a simulation repeats and nobody pays for a pa
 | the same | 20 of 1 MiB | 17 | 0.05 | 3 |
 | the least of such text | the same | 24 | 1.3 | 2 |
 | groups of text | the same | 29 | 1.6 | 4 |
+| the same, in Levada's order | the same | 896 | 1.4 | 57 |
 | `ilike` that nearly matches everywhere | the same | 1,004 | 1.9 | 2 |
 | a sort of numbers | 60 of 147,000 digits | 71 | 1.1 | 6 |
 | a sum | 50,000 of 12 digits | 12 | 0.6 | 1 |
@@ -44,7 +45,8 @@ Work is counted in prices, so that a simulation repeats and nobody pays for a pa
 | a sum of that field | the same | 96 | 3.1 | 11 |
 | a test of that field | the same | 95 | 1.5 | 6 |
 
-The first measurement found three more wrong prices. A quotient took 110 times its price, and dense JSON 13 times. Our own new price for printing a sum was 600 times too high for many scales, since it added up their lengths.
+The first measurement found four more wrong prices. A quotient took 110 times its price, a rank's key in Levada's order of text 18 times, and dense JSON 13 times. Our own new price for printing a sum was 600 times too high for many scales, since it added up their lengths.
 The meter makes up what is still beyond twice. Long collated text is priced for its worst case, in which no start is equal byte for byte.
 
-What cannot pause is one operation on one value. The longest is the average of numbers at Postgres's limit. For JSON it is 5 ms for each megabyte.
+What cannot pause is one operation on one value. That is 77 ms for the average of numbers at Postgres's limit, 5 ms for each megabyte of JSON, and 45 ms for each megabyte of a rank in Levada's order of text.
+A client can write 2 MiB. A backend can store 32 MiB in one value, and to rank groups by such a text would keep a core for over a second.

@@ -29,7 +29,9 @@ func (p *Plan) planAggregate(n *Node) {
 		return query.NamesKey(sub.Query.On, n.Query.Table) && !sub.isRoutedByConstants()
 	})
 	n.rests = n.mayRest()
-	n.computes = slices.DeleteFunc(slices.Clone(n.Query.Aggregate.Columns()), func(c int) bool { return !row.IsComputed(c) })
+	n.computes = slices.DeleteFunc(slices.Clone(n.Query.Aggregate.Columns()), func(c int) bool {
+		return !row.IsComputed(c)
+	})
 	for i := 0; !n.keepsKeys && i < len(n.below); i++ {
 		q := n.below[i].Query
 		n.below[i].undriven = access.NewSource(q.Table, q.On, conjunction(n.below[i].Source.Tests), nil, p.secret)
@@ -305,7 +307,7 @@ func (k *counter) chooseTop(t *tally.Total) (moved []*tally.Group) {
 			cells := row.Row(k.appendKeyCells(nil, nil, raw.Bytes(g.Key)).Cell(row.AggregateGroup))
 			if s.piece = top.RankOf(s.piece[:0], cells.Append(g.Result(q))); s.Passes(top.Table, top.Bounds.Conjuncts(), s.piece) {
 				rank = top.AppendSortKey(nil, s.piece)
-				s.Work += len(rank) / bytesPerWork
+				s.Spend(keyWork(&top.Ranking, rank))
 			}
 		}
 		t.Rank(g, rank)

@@ -60,7 +60,8 @@ func (s *stage) shownParent(cells row.Row) (parent rows.Row) {
 	s.Each(access.Request{Source: s.node.reverse, Parent: cells, Want: 1}, func(found store.Stored) bool {
 		hash, joins := s.hashJoin(n, found.Row, false)
 		if w := above.windowFor(n, hash, found.Row); joins && w != nil {
-			if at := above.locate(n, w, found.Row, s.Steps()); at.found && above.entries[at.index].shown && above.entries[at.index].passes {
+			if at := above.locate(n, w, found.Row, s.Steps()); at.found && above.entries[at.index].shown &&
+				above.entries[at.index].passes {
 				parent = above.entries[at.index].row
 			}
 		}

@@ -84,8 +84,18 @@ func (s *stage) rank(found store.Stored) ranked {
 	end := len(s.key)
 	s.key = n.Query.Table.Indexes[0].AppendSortKey(s.key, found.Row)
 	s.rankKey = s.rankKey[:0].Append(s.key[:end]).Append(s.key[end:])
-	s.Spend(len(s.key) / bytesPerWork)
+	s.Spend(keyWork(by, s.key))
 	return ranked{s.rankKey, found}
+}
+
+// keyWork is the work of making a rank's sort key. In Levada's order of text, that is far more than copying it.
+func keyWork(by *query.Ranking, key []byte) int {
+	const collatedPerWork = 32
+	isCollated := func(c row.Column) bool { return c.Type.Collated }
+	if len(key) > bytesPerWork && slices.ContainsFunc(by.Table.Columns, isCollated) {
+		return len(key) / collatedPerWork
+	}
+	return len(key) / bytesPerWork
 }
 
 // rankedEntry judges the row again, for its evidence. Few of the rows that are ranked need that.

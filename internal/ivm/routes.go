@@ -26,7 +26,8 @@ func (p *Plan) planRoutes() {
 		n.list.hasEvidence = n.list.hasEvidence || n.number < 0 && !n.Hidden || n.Query.Where.Mentions() ||
 			n.Query.Assertion != nil || n.isRanked()
 		n.routing = routing.Node{
-			Way: p.wayTo(n), Query: n.Query, Source: n.Source, Sieve: n.sieve(), Moves: p.MovesRows, Judge: p.judgeOf(n),
+			Way: p.wayTo(n), Query: n.Query, Source: n.Source, Sieve: n.sieve(), Moves: p.MovesRows,
+			Judge:  p.judgeOf(n),
 			IsRoot: n.Parent == nil, HearsAll: n.toOneParent || n.isPinned(),
 		}
 		if nodes = append(nodes, &n.routing); n.routing.Way == routing.ThroughParent {

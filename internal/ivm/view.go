@@ -86,7 +86,8 @@ type Input struct {
 	Loans    Loans           // optional, for Hydrate
 	// Pause, if set, is called after each slice of work, with the work done so far. It returns false to abandon the pass.
 	Pause func(work int) bool
-	// Late, if set, is asked every few microseconds of work whether the slice has taken too long, and is to end before its work is done.
+	// Late, if set, is asked every few microseconds of work whether the slice has taken too long, and is to end before
+	// its work is done.
 	Late func() bool
 }
 

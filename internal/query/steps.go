@@ -8,8 +8,9 @@ import (
 	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
-// Steps meters tests, computed cells and comparisons. One of those can take a second, such as a long pattern that nearly matches
-// everywhere in a long text, so its caller must be able to pause it or give it up. A step is the time of comparing one value of a list.
+// Steps meters tests, computed cells and comparisons. One of those can take a second, such as a long pattern that
+// nearly matches everywhere in a long text, so its caller must be able to pause it or give it up. A step is the time of
+// comparing one value of a list.
 type Steps struct {
 	Left int
 	// Refill, if set, is called when none is left. It must add some, or panic.
@@ -72,7 +73,8 @@ func (s *Steps) Compare(t *row.Table, order []row.Sort, a, b row.Row) int {
 	return 0
 }
 
-// Lists has sorted copies of the long lists that tests have searched often. It knows a list by its address, so those must not change.
+// Lists has sorted copies of the long lists that tests have searched often. It knows a list by its address, so those
+// must not change.
 type Lists []sortedList
 
 type sortedList struct {
@@ -93,7 +95,9 @@ func (ls *Lists) Forget() { *ls = slices.Delete(*ls, 0, len(*ls)) }
 
 // sorted returns nil if the list is still to be searched value by value.
 func (ls *Lists) sorted(t *row.Type, list row.Row, steps *Steps) []row.Cell {
-	i := slices.IndexFunc(*ls, func(l sortedList) bool { return &l.of[0] == &list[0] && len(l.of) == len(list) && l.as == t })
+	i := slices.IndexFunc(*ls, func(l sortedList) bool {
+		return &l.of[0] == &list[0] && len(l.of) == len(list) && l.as == t
+	})
 	if i < 0 && len(*ls) >= MaxTests {
 		ls.Forget() // they are of many queries
 	}

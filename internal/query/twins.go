@@ -7,9 +7,10 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// WithTwinTests returns a query with the same rows, in which each test of a column that has a twin (row.Computed) comes with
-// what it implies of that twin. "The day in Paris is the 5th" thus also says "the day in UTC is the 4th or the 5th". Indexes
-// and routes go by the latter, so all time zones share them. The result is not canonical, and is only for running.
+// WithTwinTests returns a query with the same rows, in which each test of a column that has a twin (row.Computed) comes
+// with what it implies of that twin. "The day in Paris is the 5th" thus also says "the day in UTC is the 4th or the
+// 5th". Indexes and routes go by the latter, so all time zones share them. The result is not canonical, and is only for
+// running.
 func (q *Query) WithTwinTests() *Query {
 	if q.Is(Sums) {
 		return q // it reads no table

@@ -24,8 +24,9 @@ func IsCostly(column int) bool { return IsComputed(column) && column&1 != 0 }
 type Formula interface {
 	// Value reads the given columns of a row.
 	Value(r Row, from []int) Cell
-	// Near is for a column that has a Twin. It returns, in order, the values that the twin can have where the column has one
-	// that is not NULL. A row with a greater value has at least the first of them, and one with a lesser at most the last.
+	// Near is for a column that has a Twin. It returns, in order, the values that the twin can have where the column
+	// has one that is not NULL. A row with a greater value has at least the first of them, and one with a lesser at
+	// most the last.
 	Near(value Cell) []Cell
 }
 
@@ -40,8 +41,8 @@ type Computed struct {
 	// Steps is about how many comparisons it costs. It is Costly if that is much more than reading a row does.
 	Steps  int
 	Costly bool
-	// Twin is, for a day or the like in a time zone, the number of the same column in UTC, and otherwise 0. The two are NULL in
-	// the same rows, and elsewhere close to each other.
+	// Twin is, for a day or the like in a time zone, the number of the same column in UTC, and otherwise 0. The two are
+	// NULL in the same rows, and elsewhere close to each other.
 	Twin int
 }
 

@@ -220,7 +220,8 @@ func TestWhatAQueryCostsBesidesRowsIsCharged(t *testing.T) {
 	for i := range 200 {
 		tests = append(tests, fmt.Sprintf(`["value", "in", %s, %d]]`, strings.TrimSuffix(numbers(10), "]"), -100-i))
 	}
-	if long, _ := cost(`{"from": "notice", "where": {"or": [` + strings.Join(tests, ",") + `, ["value", "<", 0]]}}`); long < 10*plain {
+	if long, _ := cost(`{"from": "notice", "where": {"or": [` + strings.Join(tests, ",") +
+		`, ["value", "<", 0]]}}`); long < 10*plain {
 		t.Errorf("testing each row against 200 lists is charged as %v, and against two values as %v", long, plain)
 	}
 	const first = `{"from": "notice", "limit": 100%s}`

@@ -143,7 +143,8 @@ func (c *compilation) apply() {
 		}
 	}
 	pending, isPending := errors.AsType[*zone.Pending](c.err)
-	if most := g.hub.config.Limits.mostWeight(); (c.err == nil || isPending) && !s.complete && c.text != nil && !g.user.mayWeigh(g, 2*most, s) {
+	if most := g.hub.config.Limits.mostWeight(); (c.err == nil || isPending) && !s.complete && c.text != nil &&
+		!g.user.mayWeigh(g, 2*most, s) {
 		c.err, isPending = queriesWeighTooMuch(most), false // they can weigh several times more once they are parsed
 	}
 	switch {

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// overfill has five views that all users share come to take twice the node's memory. It returns what the hub then allocates, all
-// in one call under its lock, and how many queries each user keeps.
+// overfill has five views that all users share come to take twice the node's memory. It returns what the hub then
+// allocates, all in one call under its lock, and how many queries each user keeps.
 func overfill(t *testing.T, users int) (allocated uint64, kept map[int]int) {
 	const projects, tasks = 5, 50_000
 	const mostTagged = `{"from": "task", "where": ["project", "=", {"param": "p"}], "order": [["tags.count", "desc"]],
@@ -43,7 +43,8 @@ func TestAFullNodeEndsSomeSharedViewsWholeAndKeepsTheOthers(t *testing.T) {
 	few, _ := overfill(t, 100)
 	many, kept := overfill(t, 400)
 	if many > 8*few || kept[2] != 400 {
-		t.Errorf("four times the users cost %d times as much, and so many kept each number of queries: %v", many/few, kept)
+		t.Errorf("four times the users cost %d times as much, and so many kept each number of queries: %v", many/few,
+			kept)
 	}
 }
 
@@ -63,6 +64,7 @@ func TestAUserWhoFillsTheNodeTakesNoSharedViewFromLighterOnes(t *testing.T) {
 	n.config.Limits.NodeBytes = n.Memory() * 9 / 10
 	n.wait(time.Second)
 	for _, d := range others {
-		n.expect("a light user's queries, and the heavy one's code", []any{d.complete(), heavy.states[0].Code}, "[1 overloaded]")
+		n.expect("a light user's queries, and the heavy one's code", []any{d.complete(), heavy.states[0].Code},
+			"[1 overloaded]")
 	}
 }

@@ -218,7 +218,8 @@ func (h *Hub) Poll() (next time.Duration) {
 	}
 	h.freeMemory()
 	h.registry.ReviewPayers()
-	return h.patchAlarms.Next(h.choreAlarms.Next(h.round.poll(&h.queue, h.survey.poll(h, h.zones.poll(now, h.migrator.poll())))))
+	next = h.round.poll(&h.queue, h.survey.poll(h, h.zones.poll(now, h.migrator.poll())))
+	return h.patchAlarms.Next(h.choreAlarms.Next(next))
 }
 
 // Next returns the slice of work that is most urgent, as sched.Queue.Next does.

@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// One simulated core has the 5,000 clients that a core has in the target. The times are the scheduler's own prices, so this does
-// not depend on the machine.
+// One simulated core has the 5,000 clients that a core has in the target. The times are the scheduler's own prices, so
+// this does not depend on the machine.
 func TestAChangeOfRulesPausesNoClientForASecond(t *testing.T) {
 	n, readers, _ := changeRule(t, 5000)
 	if took := n.slowest(readers...); took > time.Second {

@@ -13,7 +13,8 @@ func (h *Hub) Memory() int { return int(h.registry.Stats.Memory) + h.users.weigh
 // freeMemory keeps the node and each user within their limits. It takes only from the users who retain most, so whoever
 // fills the node loses nothing but their own queries.
 func (h *Hub) freeMemory() {
-	// Finding those users takes a pass over all groups, so it is done only when users have been charged for so much more.
+	// Finding those users takes a pass over all groups, so it is done only when users have been charged for so much
+	// more.
 	limits, charged := &h.config.Limits, &h.registry.Stats.Charged
 	for (h.Memory() > limits.NodeBytes || *charged > h.searchAt) && len(h.all) > 0 {
 		u := slices.MaxFunc(h.all, func(a, b *Group) int { return cmp.Compare(a.user.Memory, b.user.Memory) }).user
@@ -29,8 +30,8 @@ func (h *Hub) freeMemory() {
 	}
 }
 
-// cull is one pass over a full node. It takes a quarter from the user with the largest burden, and from each who has more than
-// that one is left with, until there is some room. So passes are few, however many users hold about the same.
+// cull is one pass over a full node. It takes a quarter from the user with the largest burden, and from each who has
+// more than that one is left with, until there is some room. So passes are few, however many users hold about the same.
 //
 // A user's burden is its queries, and its share of each of their views.
 type cull struct {
@@ -43,11 +44,13 @@ type cull struct {
 }
 
 func newCull(h *Hub) *cull {
-	return &cull{hub: h, shares: map[*views.View]int{}, burdens: map[*user]int{}, taken: map[*views.View]bool{}, losers: map[*user]bool{}}
+	return &cull{hub: h, shares: map[*views.View]int{}, burdens: map[*user]int{}, taken: map[*views.View]bool{},
+		losers: map[*user]bool{}}
 }
 
-// run starts from the user who is charged most. A view's memory is charged to just one of its users, so each view is part of
-// the burden of somebody whose charge is at least that share. Its other users are looked at only if that one loses it.
+// run starts from the user who is charged most. A view's memory is charged to just one of its users, so each view is
+// part of the burden of somebody whose charge is at least that share. Its other users are looked at only if that one
+// loses it.
 func (c *cull) run(first *user) {
 	heavy, most := []*user{first}, c.burden(first)
 	for _, g := range c.hub.all {
@@ -109,8 +112,8 @@ func (c *cull) burden(u *user) int {
 	return bytes
 }
 
-// takeFromSharers follows one user's loss of a view that others have too. That has freed none of it, so the others who are among
-// the heaviest lose the same view, and not each another.
+// takeFromSharers follows one user's loss of a view that others have too. That has freed none of it, so the others who
+// are among the heaviest lose the same view, and not each another.
 func (c *cull) takeFromSharers(v *views.View) {
 	if c.taken[v] {
 		return
@@ -141,9 +144,9 @@ func (s *subscription) giveUp(reason error) {
 	}
 }
 
-// shed ends the user's queries, at least one, until so many bytes are free. Those in their grace period go first, and then
-// the largest. Taking a quarter at a time keeps the passes of freeMemory rare, and leaves the smaller queries of all but a tiny node.
-// It returns the shared views that are larger than half of what their queries weighed.
+// shed ends the user's queries, at least one, until so many bytes are free. Those in their grace period go first, and
+// then the largest. Taking a quarter at a time keeps the passes of freeMemory rare, and leaves the smaller queries of
+// all but a tiny node. It returns the shared views that are larger than half of what their queries weighed.
 func (u *user) shed(bytes int, sizeOf func(*views.View) int, reason error) (shared []*views.View) {
 	type victim struct {
 		*subscription

@@ -8,8 +8,9 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// changeRule gives each of some users 20 lists of a table and the same notice, and two others only a notice. It then changes that
-// table's rule, so that every answer stays the same, and both notices. It runs none of the work that follows.
+// changeRule gives each of some users 20 lists of a table and the same notice, and two others only a notice. It then
+// changes that table's rule, so that every answer stays the same, and both notices. It runs none of the work that
+// follows.
 func changeRule(t *testing.T, users int) (n *node, readers, others []*device) {
 	const lists = 20
 	n = newNodeOf(t, openRules, trackerTables())
@@ -19,7 +20,8 @@ func changeRule(t *testing.T, users int) (n *node, readers, others []*device) {
 		d := n.connect(user)
 		d.open(notice, 0)
 		for list := range lists {
-			d.open(`{"from": "task", "where": {"and": [["project", "=", {"param": "p"}], {"or": [["rank", "<", {"auth": "sub"}], ["rank", ">", {"auth": "sub"}]]}]}}`, (user+list)%users)
+			d.open(`{"from": "task", "where": {"and": [["project", "=", {"param": "p"}],
+				{"or": [["rank", "<", {"auth": "sub"}], ["rank", ">", {"auth": "sub"}]]}]}}`, (user+list)%users)
 		}
 		n.wait(time.Millisecond)
 		readers = append(readers, d)

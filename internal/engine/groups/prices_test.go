@@ -38,7 +38,8 @@ func costlyQueries() []costlyQuery {
 	}
 	by := func(expr, rest string) string { return `"computed": {"c": {"expr": ` + expr + `}}, ` + rest }
 	const first, byValue = `"order": [["c", "asc"]], "limit": 1`, `"order": [["long", "asc"]], "limit": 1`
-	const cheapest = `"group": ["product"], "top": {"order": [["%s", "asc"]], "limit": 1}, "aggregate": ["%[1]s", "long"]`
+	const cheapest = `"group": ["product"], "top": {"order": [["%s", "asc"]], "limit": 1},
+		"aggregate": ["%[1]s", "long"]`
 	quotient := `["col", "long"]`
 	for range 15 {
 		quotient = `["/", ` + quotient + `, "7.` + strings.Repeat("3", 98) + `"]`
@@ -49,19 +50,27 @@ func costlyQueries() []costlyQuery {
 		{"a sort of prose", prose, 50_000, letters(40), `"order": [["long", "asc"]], "limit": 900`, 0},
 		{"a sort of long prose", prose, 20, letters(1 << 20), byValue, 0},
 		{"the least long prose", prose, 20, letters(1 << 20), `"aggregate": ["min", "long"]`, 0},
-		{"groups of long text", text, 20, letters(1 << 20), `"group": ["long"], "aggregate": ["count"], "top": {"limit": 1}`, 0},
+		{"groups of long text", text, 20, letters(1 << 20),
+			`"group": ["long"], "aggregate": ["count"], "top": {"limit": 1}`, 0},
+		{"groups of long prose", prose, 20, letters(1 << 20),
+			`"group": ["long"], "aggregate": ["count"], "top": {"limit": 1}`, 200 * time.Millisecond},
 		{"a pattern", text, 20, letters(1 << 20), `"where": ["long", "ilike", "%éééx%"]`, 0},
 		{"a sort of long numbers", numeric, 60, digits(147_000), byValue, 0},
 		{"a sum of short numbers", numeric, 50_000, digits(12), `"aggregate": ["sum", "long"]`, 0},
-		{"a sum of many scales", numeric, 4000, func(i int) string { return "0." + strings.Repeat("0", i) + "1" }, `"aggregate": ["sum", "long"]`, 0},
+		{"a sum of many scales", numeric, 4000, func(i int) string {
+			return "0." + strings.Repeat("0", i) + "1"
+		}, `"aggregate": ["sum", "long"]`, 0},
 		{"groups by short averages", numeric, 20_000, digits(12), fmt.Sprintf(cheapest, "avg"), 0},
 		{"groups by long sums", numeric, 5, digits(147_000), fmt.Sprintf(cheapest, "sum"), 50 * time.Millisecond},
 		{"groups by long averages", numeric, 5, digits(147_000), fmt.Sprintf(cheapest, "avg"), 150 * time.Millisecond},
 		{"a sort by a product", numeric, 50_000, digits(12), by(`["*", ["col", "long"], ["col", "id"]]`, first), 0},
 		{"a sort by 15 quotients", numeric, 1000, digits(90), by(quotient, first), 0},
-		{"a sort by long JSON text", json, 20, title, by(`["text", ["col", "long"], "title"]`, first), 50 * time.Millisecond},
-		{"a sort by a late JSON field", json, 20, fields, by(`["number", ["col", "long"], "n"]`, first), 25 * time.Millisecond},
-		{"a sum of a late JSON field", json, 20, fields, by(`["number", ["col", "long"], "n"]`, `"aggregate": ["sum", "c"]`), 25 * time.Millisecond},
+		{"a sort by long JSON text", json, 20, title, by(`["text", ["col", "long"], "title"]`, first),
+			50 * time.Millisecond},
+		{"a sort by a late JSON field", json, 20, fields, by(`["number", ["col", "long"], "n"]`, first),
+			25 * time.Millisecond},
+		{"a sum of a late JSON field", json, 20, fields,
+			by(`["number", ["col", "long"], "n"]`, `"aggregate": ["sum", "c"]`), 25 * time.Millisecond},
 		{"a test of a late JSON field", json, 20, fields, `"where": [["long", "n"], "=", -1]`, 0},
 	}
 }
@@ -108,7 +117,9 @@ func TestASliceEndsByTheClockAndIsChargedItsTime(t *testing.T) {
 		var n *node
 		c := costlyQuery{kind: row.Type{Kind: row.Text, Name: "text"}, rows: 1000, query: `"aggregate": ["count"]`}
 		c.cell = func(int) string { return cell }
-		n = c.node(t, func(c *Config) { c.Clock = func() time.Duration { return time.Duration(n.reads) * time.Millisecond } })
+		n = c.node(t, func(c *Config) {
+			c.Clock = func() time.Duration { return time.Duration(n.reads) * time.Millisecond }
+		})
 		c.run(n, func(run func()) {
 			before := n.reads
 			if run(); n.reads-before > mostReads {
@@ -126,7 +137,8 @@ func TestALongListOfValuesCostsARowLittleMoreThanARange(t *testing.T) {
 	n.insert("task", 20_000, func(i int) []int { return []int{i, i % 2003, i % 4001} })
 	cost := func(test string) (time.Duration, uint32) {
 		d := n.connect(1)
-		id := d.open(`{"from": "task", "aggregate": ["count"], "where": {"and": [["project", `+test+`], ["rank", `+test+`]]}}`, 0)
+		id := d.open(`{"from": "task", "aggregate": ["count"],
+			"where": {"and": [["project", `+test+`], ["rank", `+test+`]]}}`, 0)
 		took := n.runUntil(d.answered(id))
 		return took, uint32(d.rows())
 	}
@@ -140,12 +152,15 @@ func TestALongListOfValuesCostsARowLittleMoreThanARange(t *testing.T) {
 	}
 }
 
-// BenchmarkPrices compares the time of each costly query with its price. It also gives the longest slice of a node that has a clock.
+// BenchmarkPrices compares the time of each costly query with its price. It also gives the longest slice of a node that
+// has a clock.
 func BenchmarkPrices(b *testing.B) {
 	for _, c := range costlyQueries() {
 		b.Run(c.name, func(b *testing.B) {
 			began, longest := time.Now(), time.Duration(0)
-			c.run(c.node(b, func(c *Config) { c.Clock = func() time.Duration { return time.Since(began) } }), func(run func()) {
+			c.run(c.node(b, func(c *Config) {
+				c.Clock = func() time.Duration { return time.Since(began) }
+			}), func(run func()) {
 				began := time.Now()
 				run()
 				longest = max(longest, time.Since(began))

@@ -21,8 +21,9 @@ import (
 //	    └──────────────────────── other claims, or another schema ─────┘
 //
 // A query without gates skips gating and choosing, and one without a common view skips watching. From any state it can
-// end, or become dormant. If the compiler lacks the rules of a time zone, it is zoning until those have come (zones.go).
-// It keeps its old views until it has acquired the new ones, so those that stay the same are not hydrated again.
+// end, or become dormant. If the compiler lacks the rules of a time zone, it is zoning until those have come
+// (zones.go). It keeps its old views until it has acquired the new ones, so those that stay the same are not hydrated
+// again.
 type subscription struct {
 	group     *Group
 	id        uint32

@@ -11,7 +11,8 @@ import (
 type zoneWaits struct {
 	all []zoneWait
 	due time.Duration // of the next look
-	era int           // counts the calls of ReviewZones, each of which voids the compilations under way that name a zone
+	// era counts the calls of ReviewZones, each of which voids the compilations under way that name a zone.
+	era int
 }
 
 type zoneWait struct {
@@ -30,7 +31,8 @@ func (z *zoneWaits) add(s *subscription, p *zone.Pending) {
 	}
 }
 
-// poll compiles the queries whose zones have been read. It returns a later time, or an earlier one at which it has to be called.
+// poll compiles the queries whose zones have been read. It returns a later time, or an earlier one at which it has to
+// be called.
 func (z *zoneWaits) poll(now, later time.Duration) time.Duration {
 	const lookEvery = 4 * time.Millisecond
 	if len(z.all) == 0 {
@@ -41,8 +43,8 @@ func (z *zoneWaits) poll(now, later time.Duration) time.Duration {
 	return min(later, z.due)
 }
 
-// end reports false if the zone is still being read. If Postgres cannot be reached, a query that has rows keeps them, and waits on.
-// Any other is refused, since its client's first patch may be waiting for it.
+// end reports false if the zone is still being read. If Postgres cannot be reached, a query that has rows keeps them,
+// and waits on. Any other is refused, since its client's first patch may be waiting for it.
 func (w zoneWait) end() bool {
 	done, failed := w.Outcome()
 	for i := 0; done && i < len(w.waiting); i++ {

@@ -24,7 +24,8 @@ const hour, day = 3600, 24 * 3600
 
 func zoneName(i int) string { return fmt.Sprintf("area/%c%c", 'a'+i/26, 'a'+i%26) }
 
-// madeUpZones has every name. Each zone jumps to any other offset every few days of early 2000, so its days even go backwards.
+// madeUpZones has every name. Each zone jumps to any other offset every few days of early 2000, so its days even go
+// backwards.
 type madeUpZones struct{}
 
 func (madeUpZones) Find(name string) (*zone.Rules, error) {
@@ -72,18 +73,20 @@ func (c calendar) buildIndexes() int {
 }
 
 func eventsBy(unit, rest string) string {
-	return `{"from": "event", "computed": {"day": {"expr": ["` + unit + `", ["col", "at"]], "zone": {"param": "p"}}}, ` + rest + `}`
+	return `{"from": "event", "computed": {"day": {"expr": ["` + unit +
+		`", ["col", "at"]], "zone": {"param": "p"}}}, ` + rest + `}`
 }
 
 var onDay = eventsBy("day", `"where": ["day", "=", "2000-03-01"], "order": [["score", "desc"]], "limit": 20`)
 
 func TestUsersInEveryZoneShareTheirRoutesAndIndexes(t *testing.T) {
 	const events, days, zones = 40_000, 200, 200
+	const isDay, byDay = `"where": ["day", "=", "2000-03-01"], `, `"order": [["day", "desc"], ["score", "desc"]], `
 	for text, mostReads := range map[string]int{
 		onDay: 150,
-		eventsBy("month", `"where": ["day", "=", "2000-03-01"], "order": [["day", "asc"], ["score", "desc"]], "limit": 20`): 150,
-		eventsBy("day", `"where": ["day", "=", "2000-03-01"], "aggregate": ["count"]`):                                      3 * events / days,
-		eventsBy("day", `"order": [["day", "desc"], ["score", "desc"]], "after": {"day": "2000-03-05"}, "limit": 20`):       5 * events / days,
+		eventsBy("month", isDay+byDay+`"limit": 20`):                         150,
+		eventsBy("day", isDay+`"aggregate": ["count"]`):                      3 * events / days,
+		eventsBy("day", byDay+`"after": {"day": "2000-03-05"}, "limit": 20`): 5 * events / days,
 	} {
 		c := newCalendar(t, madeUpZones{})
 		var ops []row.Op
@@ -105,7 +108,8 @@ func TestUsersInEveryZoneShareTheirRoutesAndIndexes(t *testing.T) {
 
 		repairs := c.stats.Repairs + c.stats.Hits
 		c.commit(c.event(row.Insert, events, 0, 2000, 150*day))
-		c.expect("polled views, and hits of another day", []int64{c.stats.Polled, c.stats.Repairs + c.stats.Hits - repairs}, []int{0, 0})
+		c.expect("polled views, and hits of another day",
+			[]int64{c.stats.Polled, c.stats.Repairs + c.stats.Hits - repairs}, []int{0, 0})
 	}
 }
 
@@ -115,8 +119,10 @@ func TestCountsInManyZonesLeaveOtherViewsTheShortcutsOfTheirTemplate(t *testing.
 		c.commit(c.event(row.Insert, 1, 0, 0, 0))
 		for i := range 100 {
 			d := c.connect(i)
-			d.open(`{"from": "event", "where": {"and": [["calendar", "=", 0], ["id", "!=", {"param": "p"}]]}, "aggregate": ["count"]}`, -i)
-			d.open(eventsBy("day", `"where": ["calendar", "=", 7], "group": ["day"], "aggregate": ["count"]`), zoneName(i%zones))
+			d.open(`{"from": "event", "where": {"and": [["calendar", "=", 0], ["id", "!=", {"param": "p"}]]},
+				"aggregate": ["count"]}`, -i)
+			d.open(eventsBy("day", `"where": ["calendar", "=", 7], "group": ["day"], "aggregate": ["count"]`),
+				zoneName(i%zones))
 		}
 		c.wait(time.Second)
 		c.commit(c.event(row.Update, 1, 0, 5, 0))
@@ -153,10 +159,12 @@ func randomEventQuery(random *rand.Rand) string {
 	}
 	test := func() string {
 		return pick(`["day", "=", `+date()+`]`, `["day", "`+pick("<", "<=", ">", ">=", "!=")+`", `+date()+`]`,
-			`["day", "in", [`+date()+`, `+date()+`]]`, `["day", "is", null]`, `["calendar", "=", 1]`, `["calendar", "in", [0, 2]]`)
+			`["day", "in", [`+date()+`, `+date()+`]]`, `["day", "is", null]`, `["calendar", "=", 1]`,
+			`["calendar", "in", [0, 2]]`)
 	}
 	by := func(column string) string {
-		return `["` + column + `", "` + pick("asc", "desc") + `"` + pick("", "", `, "nulls first"`, `, "nulls last"`) + `]`
+		return `["` + column + `", "` + pick("asc", "desc") + `"` + pick("", "", `, "nulls first"`, `, "nulls last"`) +
+			`]`
 	}
 	order, cursor := by("day")+", "+by("score"), pick("", "", `{"day": `+date()+`}`, `{"day": `+date()+`, "score": 3}`)
 	if cursor != "" {
@@ -201,8 +209,10 @@ func TestRandomListsByDayHaveTheRowsOfASort(t *testing.T) {
 		})
 		all := make([]row.Row, 200)
 		put := func(kind row.OpKind, id int) row.Op {
-			op := c.event(kind, id, random.IntN(3), random.IntN(6), random.Int64N(int64(10+30*random.IntN(2))*day)-3*day)
-			odd := []row.Cell{nil, row.AppendInt(nil, row.Infinity), row.AppendInt(nil, row.MinusInfinity), row.AppendInt(nil, 1<<60)}
+			op := c.event(kind, id, random.IntN(3), random.IntN(6),
+				random.Int64N(int64(10+30*random.IntN(2))*day)-3*day)
+			odd := []row.Cell{nil, row.AppendInt(nil, row.Infinity), row.AppendInt(nil, row.MinusInfinity),
+				row.AppendInt(nil, 1<<60)}
 			if i := random.IntN(20 * len(odd)); i < len(odd) {
 				op.Row = storetest.IntRow(id, 1, 3).Append(odd[i])
 			}
@@ -270,9 +280,11 @@ func TestOnlyTheQueriesOfAZoneWaitForIt(t *testing.T) {
 		refused.open(onDay, zoneName(0))
 		settle()
 		c.commit(c.event(row.Insert, 1, 0, 0, 60*day-hour))
-		c.expect("while a new query waits", []any{zoned.isCurrent(), len(zoned.states), refused.loaded, refused.patches}, "[true 1 1 0]")
+		c.expect("while a new query waits",
+			[]any{zoned.isCurrent(), len(zoned.states), refused.loaded, refused.patches}, "[true 1 1 0]")
 		answer(-1)
-		c.expect("without Postgres", []any{zoned.states[1].Code, refused.states[0].Code}, []any{protocol.Overloaded, protocol.Overloaded})
+		c.expect("without Postgres", []any{zoned.states[1].Code, refused.states[0].Code},
+			[]any{protocol.Overloaded, protocol.Overloaded})
 
 		zoned = c.connect(2)
 		zoned.open(onDay, zoneName(0))
@@ -284,9 +296,11 @@ func TestOnlyTheQueriesOfAZoneWaitForIt(t *testing.T) {
 			c.ReviewZones()
 			c.commit(c.event(row.Insert, 2+i, 0, 0, 60*day-hour))
 			answer(-1)
-			c.expect("who is current after a restart", []any{plain.isCurrent(), zoned.isCurrent(), zoned.complete()}, "[true false 1]")
+			c.expect("who is current after a restart", []any{plain.isCurrent(), zoned.isCurrent(), zoned.complete()},
+				"[true false 1]")
 			answer(offset)
-			c.expect("rows and new views", []any{zoned.isCurrent(), zoned.rows(), c.stats.Hydrations - hydrations}, []any{true, 3 - 2*i, i})
+			c.expect("rows and new views", []any{zoned.isCurrent(), zoned.rows(), c.stats.Hydrations - hydrations},
+				[]any{true, 3 - 2*i, i})
 		}
 	})
 }

@@ -101,7 +101,8 @@ func (f *Fiber) goOn() {
 // lookEvery is the cost between two looks at the clock, which then take a few thousandths of the time.
 const lookEvery = 12 * time.Microsecond
 
-// Late reports whether the present slice is used up by the clock, whatever its work has cost. The next Spend then pauses.
+// Late reports whether the present slice is used up by the clock, whatever its work has cost. The next Spend then
+// pauses.
 func (f *Fiber) Late() bool {
 	if f.clock == nil {
 		return false
@@ -116,8 +117,8 @@ func (f *Fiber) Late() bool {
 
 func (f *Fiber) isOverrun() bool { return f.took >= tolerance*f.slice }
 
-// chargeOverrun has a step pay for its time if two slices in a row have taken far more than their price. One alone may have met a
-// pause of the process.
+// chargeOverrun has a step pay for its time if two slices in a row have taken far more than their price. One alone may
+// have met a pause of the process.
 func (f *Fiber) chargeOverrun() {
 	before := f.overranFor
 	if f.overranFor = 0; f.took >= tolerance*max(f.slice, f.cost) {

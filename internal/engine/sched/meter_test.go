@@ -80,8 +80,12 @@ func TestASliceEndsByTheClockAndOnlyRepeatedOverrunsAreCharged(t *testing.T) {
 		slices      int
 		least, most time.Duration
 	}{
-		"always slow": {func(int) time.Duration { return 2 * time.Millisecond }, 50, 40 * time.Millisecond, 100 * time.Millisecond},
-		"one pause":   {func(step int) time.Duration { return time.Duration(max(1-step, 0)) * time.Minute }, 3, price, 2 * price},
+		"always slow": {func(int) time.Duration {
+			return 2 * time.Millisecond
+		}, 50, 40 * time.Millisecond, 100 * time.Millisecond},
+		"one pause": {func(step int) time.Duration {
+			return time.Duration(max(1-step, 0)) * time.Minute
+		}, 3, price, 2 * price},
 	} {
 		core, clock := newCore(t), new(time.Duration)
 		core.Clock = func() time.Duration { return *clock }

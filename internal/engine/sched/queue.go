@@ -17,9 +17,9 @@
 // The work of a large change is spread out, and never takes over half of the cores from work that waits (bulk.go). Work is
 // counted in prices (price.go), which a Meter corrects where they are far too low.
 //
-// A task that takes long runs in slices of half a millisecond by its prices, or of one by the clock, and queues again between them. Tasks that have lasted
-// for seconds pool some of their turns, so that they end one after another (leaders.go). Clients that are loading share
-// their turns with the one that has waited longest in debt (seniority.go).
+// A task that takes long runs in slices of half a millisecond by its prices, or of one by the clock, and queues again
+// between them. Tasks that have lasted for seconds pool some of their turns, so that they end one after another
+// (leaders.go). Clients that are loading share their turns with the one that has waited longest in debt (seniority.go).
 //
 // The package has no clock or lock. Its owner takes one lock around every call but Fiber.Slice, which is how tasks run on
 // many cores at once.
@@ -126,7 +126,8 @@ func (t *Task) Ran() time.Duration {
 type Queue struct {
 	// Now is the present, as any duration that only grows. The owner keeps it current.
 	Now time.Duration
-	// Clock, if set, times the slices, and ends those that take far longer than their price. Any core calls it. A simulation has none, and so repeats exactly.
+	// Clock, if set, times the slices, and ends those that take far longer than their price. Any core calls it. A
+	// simulation has none, and so repeats exactly.
 	Clock func() time.Duration
 	// Cores is how many slices may run at once; 0 means 1.
 	Cores int

@@ -58,7 +58,8 @@ func (a *audience) leave(u *Use) {
 	}
 }
 
-// Users returns how many different users subscribe to the view. Beyond a few hundred, it takes the rest to be like those.
+// Users returns how many different users subscribe to the view. Beyond a few hundred, it takes the rest to be like
+// those.
 func (a *audience) Users() int {
 	const mostCounted = 256
 	if len(a.subscribers()) <= 1 {

@@ -63,7 +63,8 @@ func (ps *plans) use(form compile.Form, r *Registry) *plan {
 	return p
 }
 
-// noteUser takes the user for whom one of the plan's views has been made. Beyond a few users, each view counts as another.
+// noteUser takes the user for whom one of the plan's views has been made. Beyond a few users, each view counts as
+// another.
 func (p *plan) noteUser(user *sched.Account) {
 	const fewUsers = 32
 	if len(p.users) == fewUsers {

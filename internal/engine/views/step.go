@@ -111,7 +111,8 @@ func (s *step) recycle(r *Registry) {
 	clear(s.in.Final)
 	clear(s.in.Steps)
 	clear(s.hits)
-	*s = step{in: ivm.Input{Pause: s.in.Pause, Late: s.in.Late, Changes: s.in.Changes[:0], Final: s.in.Final[:0], Steps: s.in.Steps[:0]}, repair: repair{hits: s.hits[:0], filter: s.filter}}
+	*s = step{in: ivm.Input{Pause: s.in.Pause, Late: s.in.Late, Changes: s.in.Changes[:0], Final: s.in.Final[:0],
+		Steps: s.in.Steps[:0]}, repair: repair{hits: s.hits[:0], filter: s.filter}}
 	if len(r.steps) < mostSpare && max(cap(s.in.Changes), cap(s.in.Final), cap(s.hits)) <= largest {
 		r.steps = append(r.steps, s)
 	}

@@ -13,8 +13,9 @@ import (
 // planTemplates is those of one plan's templates that the predicate index has. Each costs every change of its table a key and
 // a lookup, so it is added only by the first step that has a key under it. Steps run without the registry's lock.
 type planTemplates struct {
-	mu    sync.Mutex
-	users atomic.Int64 // as plan.noteUser counts them; 0 if the plan has no view, though a step of one may run for longer
+	mu sync.Mutex
+	// users is as plan.noteUser counts them. It is 0 if the plan has no view, though a step of one may run for longer.
+	users atomic.Int64
 	added planned.TemplateSet
 	list  []*route.Template // those that were added; it is never changed, only replaced
 }

@@ -20,8 +20,8 @@ import (
 // gone unused for a day. So the node builds what its real traffic needs, and nothing for a query that is fast enough. It
 // also builds, before there is any traffic, the indexes that the declared queries cannot do without.
 //
-// If there is no room for all, those of declared queries that are in use come first, so that no other query can take theirs.
-// The learned ones follow, by the most waste that each has had, which fades while it goes unused.
+// If there is no room for all, those of declared queries that are in use come first, so that no other query can take
+// theirs. The learned ones follow, by the most waste that each has had, which fades while it goes unused.
 //
 // Any goroutine may use an Advisor. The nil Advisor ignores all reports.
 type Advisor struct {
@@ -163,7 +163,8 @@ func (a *Advisor) Wanted(now time.Duration, schema *row.Schema) (specs []store.I
 	}
 	worth := func(c *candidate) float64 { return math.Ldexp(c.worth, -int((now-c.lastUsed)/worthHalfLife)) }
 	slices.SortFunc(wanted, func(p, q *candidate) int {
-		return cmp.Or(count(q.needed)-count(p.needed), cmp.Compare(worth(q), worth(p)), cmp.Compare(specName(p.spec), specName(q.spec)))
+		return cmp.Or(count(q.needed)-count(p.needed), cmp.Compare(worth(q), worth(p)),
+			cmp.Compare(specName(p.spec), specName(q.spec)))
 	})
 	for _, c := range wanted {
 		specs = append(specs, c.spec)

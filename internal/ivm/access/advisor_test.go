@@ -88,10 +88,11 @@ func TestASearchOfTheWholeTableIsRunOnlyIfItCostsLessThanTheRangeItWouldSpare(t 
 func TestADeclaredIndexInUseComesBeforeAnyThatWasLearned(t *testing.T) {
 	spots := storetest.IntTable("spot", 1, []string{"id", "x", "y", "z"})
 	schema, advisor := row.NewSchema([]*row.Table{row.Ledger(), spots}), new(access.Advisor)
-	tick, err := storetest.Open(t, schema).Apply([]row.Transaction{{Version: 2, Ops: slices.Collect(func(yield func(row.Op) bool) {
-		for i := 0; i < 20_000 && yield(storetest.IntOp(row.Insert, spots, i, i, i, i)); i++ {
-		}
-	})}})
+	tick, err := storetest.Open(t, schema).Apply([]row.Transaction{{Version: 2,
+		Ops: slices.Collect(func(yield func(row.Op) bool) {
+			for i := 0; i < 20_000 && yield(storetest.IntOp(row.Insert, spots, i, i, i, i)); i++ {
+			}
+		})}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -84,8 +84,8 @@ func (c *Cover) ideal() *scan {
 	return c.idealBy(inUTC(c.source.Table, c.source.Order))
 }
 
-// idealInZone returns nil unless the order has a column with a twin. It is the next thing to try once the twin is served, since
-// a year's rows may be too many to sort. The Advisor wants such an index for only one zone at a time.
+// idealInZone returns nil unless the order has a column with a twin. It is the next thing to try once the twin is
+// served, since a year's rows may be too many to sort. The Advisor wants such an index for only one zone at a time.
 func (c *Cover) idealInZone() *scan {
 	if firstZoned(c.source.Table, c.source.Order) < 0 {
 		return nil
@@ -146,7 +146,8 @@ func (t Term) rank(of *row.Table) int {
 func (r *Reader) serves(c *Cover, ideal *scan) bool {
 	// Ties are mostly few, so an index need not have the key in the order's direction until they have been many.
 	givesEnough := func(s *scan) bool {
-		return s.complete || ideal.rough != nil && s.streams() || len(s.gives) >= max(len(ideal.gives)-len(c.source.Table.Key), 1) && !c.source.learned.longTies.Load()
+		return s.complete || ideal.rough != nil && s.streams() ||
+			len(s.gives) >= max(len(ideal.gives)-len(c.source.Table.Key), 1) && !c.source.learned.longTies.Load()
 	}
 	return slices.ContainsFunc(r.scansOf(c).scans, func(s *scan) bool {
 		return s.unique || s.usable(r) && len(s.prefix)+len(s.index.Only) >= len(ideal.prefix) &&

@@ -255,7 +255,8 @@ func (m *merger) load(s *stream, until int) step {
 	return yielded
 }
 
-// isBeyond reports whether all rows from one on, in the order of a column's twin, follow a last one in that of the column.
+// isBeyond reports whether all rows from one on, in the order of a column's twin, follow a last one in that of the
+// column.
 func (m *merger) isBeyond(by row.Sort, cells, last row.Row) bool {
 	t := m.source.Table
 	return by.Compare(t, t.Cell(cells, t.Twin(by.Column)), lastTwin(t, by, last)) > 0

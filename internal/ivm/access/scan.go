@@ -183,7 +183,9 @@ func (s *scan) matchRest() {
 		if named = named || isBound || names(s.index.Table, test, rest[0].Column) && !isPattern(test); isBound {
 			s.bounds = append(s.bounds, test)
 		}
-		if isBound || !isPattern(test) && slices.ContainsFunc(rest, func(by row.Sort) bool { return names(s.index.Table, test, by.Column) }) {
+		if isBound || !isPattern(test) && slices.ContainsFunc(rest, func(by row.Sort) bool {
+			return names(s.index.Table, test, by.Column)
+		}) {
 			narrowing = append(narrowing, test)
 		}
 	}
@@ -193,7 +195,9 @@ func (s *scan) matchRest() {
 	s.matchOrder(rest)
 	s.varies = slices.ContainsFunc(s.prefix, func(t Term) bool {
 		return !t.Single() && (hasColumn(s.cover.source.Order, t.Column) ||
-			slices.ContainsFunc(s.narrowing, func(test *query.Cond) bool { return names(s.index.Table, test, t.Column) }))
+			slices.ContainsFunc(s.narrowing, func(test *query.Cond) bool {
+				return names(s.index.Table, test, t.Column)
+			}))
 	})
 	s.splits = !slices.ContainsFunc(s.prefix, func(t Term) bool { return t.From == FromDriver || t.From == FromList && s.gives != nil })
 }

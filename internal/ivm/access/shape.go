@@ -99,7 +99,9 @@ func rangesAmong(t *row.Table, tests []*query.Cond) (all []ranged) {
 		for _, part := range c.Parts {
 			visit(part)
 		}
-		if !isRange(c) || t.Twin(c.Column) != 0 || slices.ContainsFunc(all, func(r ranged) bool { return r.by == rangeOrder(c) }) {
+		if !isRange(c) || t.Twin(c.Column) != 0 || slices.ContainsFunc(all, func(r ranged) bool {
+			return r.by == rangeOrder(c)
+		}) {
 			return
 		}
 		r := ranged{by: rangeOrder(c)}

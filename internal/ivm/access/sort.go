@@ -7,8 +7,8 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// Sort puts items in the order of their rows, and may pause meanwhile. A computed cell can cost far more than a comparison, so each
-// row's is computed once, unless the starts of two rows' sort keys tie.
+// Sort puts items in the order of their rows, and may pause meanwhile. A computed cell can cost far more than a
+// comparison, so each row's is computed once, unless the starts of two rows' sort keys tie.
 func Sort[T any](r *Reader, t *row.Table, order []row.Sort, items []T, cells func(T) row.Row) {
 	steps := r.Steps()
 	if !slices.ContainsFunc(order, func(by row.Sort) bool { return row.IsComputed(by.Column) }) {

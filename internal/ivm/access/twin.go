@@ -7,13 +7,15 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// Each time zone gives a query another computed column, and an index or a route for each would use up what a table may have. So
-// those go by the column's twin in UTC (row.Computed). Covers have no term or range for the column itself: its tests come with tests of
-// the twin (query.Query.WithTwinTests). This file has what an order by such a column needs.
+// Each time zone gives a query another computed column, and an index or a route for each would use up what a table may
+// have. So those go by the column's twin in UTC (row.Computed). Covers have no term or range for the column itself: its
+// tests come with tests of the twin (query.Query.WithTwinTests). This file has what an order by such a column needs.
 
 // shareable leaves out the tests of a column that has a twin.
 func shareable(t *row.Table, tests []*query.Cond) []*query.Cond {
-	return slices.DeleteFunc(slices.Clone(tests), func(c *query.Cond) bool { return testsCell(c) && t.Twin(c.Column) != 0 })
+	return slices.DeleteFunc(slices.Clone(tests), func(c *query.Cond) bool {
+		return testsCell(c) && t.Twin(c.Column) != 0
+	})
 }
 
 // zonedEqualities returns the terms that a cover lacks because their columns have twins.
@@ -50,13 +52,15 @@ func firstZoned(t *row.Table, order []row.Sort) int {
 	return slices.IndexFunc(order, func(by row.Sort) bool { return t.Twin(by.Column) != 0 })
 }
 
-// lastTwin returns the last value, in an order's direction, that the twin can have in a row which does not follow another.
+// lastTwin returns the last value, in an order's direction, that the twin can have in a row which does not follow
+// another.
 func lastTwin(t *row.Table, by row.Sort, cells row.Row) row.Cell {
 	column := t.Computed(by.Column)
 	return column.Reach(column.Value(cells), !by.Desc)
 }
 
-// AppendLastKey adds the start of a sort key on the source's first axis, which no row passes unless it follows a last one.
+// AppendLastKey adds the start of a sort key on the source's first axis, which no row passes unless it follows a last
+// one.
 func (s *Source) AppendLastKey(dst []byte, axis []row.Sort, last row.Row, enough int) []byte {
 	i, end := firstZoned(s.Table, s.Order), len(axis)-1
 	if i < 0 || axis[end].Column != s.Table.Twin(s.Order[i].Column) {

@@ -56,7 +56,8 @@ func TestAChangeIsLookedUpUnderABoundedNumberOfTemplates(t *testing.T) {
 	wide, x := storetest.IntTable("wide", 1, make([]string, 20)), NewIndex[string](4)
 	var taken [][]*Template
 	for i := range 20 * 20 {
-		if plan := []*Template{NewTemplate(Template{Table: wide, Columns: []int{i / 20, i % 20}})}; x.AddTemplates(plan, 1) {
+		if plan := []*Template{NewTemplate(Template{Table: wide, Columns: []int{i / 20, i % 20}})}; x.AddTemplates(plan,
+			1) {
 			taken = append(taken, plan)
 		}
 	}

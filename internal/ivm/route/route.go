@@ -49,8 +49,8 @@ type Template struct {
 	Sieve func(*store.Change) bool
 	// Moves, if set, reports false for a change that can concern only the views which keep its row.
 	Moves func(*store.Change) bool
-	// Judge, if set, is equal only for templates whose Sieve and Moves give the same answers. One of those is then asked for all,
-	// as for the plans of one query in hundreds of time zones.
+	// Judge, if set, is equal only for templates whose Sieve and Moves give the same answers. One of those is then
+	// asked for all, as for the plans of one query in hundreds of time zones.
 	Judge string
 
 	values store.Columns // those of its own row that the keys depend on

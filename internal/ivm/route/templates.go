@@ -55,13 +55,13 @@ func placeOf(uses []*templateUse, t *Template) int {
 	return slices.IndexFunc(uses, func(u *templateUse) bool { return u.salt == t.salt && u.name == t.name })
 }
 
-// maxTemplates bounds the templates of one table, because each costs a lookup for every change of that table. But a plan that
-// is left without them has every change looked at by each of its views. So each doubling of a plan's users gives it room for a
-// twelfth more, and the rare queries that have come first cannot keep a popular one out.
+// maxTemplates bounds the templates of one table, because each costs a lookup for every change of that table. But a
+// plan that is left without them has every change looked at by each of its views. So each doubling of a plan's users
+// gives it room for a twelfth more, and the rare queries that have come first cannot keep a popular one out.
 var maxTemplates = threshold.New("templates of a table", 96, 2, 5)
 
-// AddTemplates has changes looked up under the templates of a plan that has so many users. It adds none, and reports false, if
-// that would give one of their tables too many.
+// AddTemplates has changes looked up under the templates of a plan that has so many users. It adds none, and reports
+// false, if that would give one of their tables too many.
 func (ts *templates) AddTemplates(added []*Template, users int) bool {
 	room := min(bits.Len(uint(users/2)), 19) * maxTemplates.Value() / 12 // a changeKey has one byte for its template
 	return ts.edit(added, room, func(uses []*templateUse, i int, t *Template) []*templateUse {

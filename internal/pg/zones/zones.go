@@ -49,7 +49,8 @@ func (s Source) Changes(names iter.Seq[string], found func([]zone.Change)) error
 			var batch pgx.Batch // one round trip
 			batch.Queue(`SELECT set_config('timezone', $1, false)`, name)
 			var changes []zone.Change
-			batch.Queue(changesSQL, zone.Epoch+zone.Start, zone.Epoch+zone.End, zone.Epoch).Query(func(rows pgx.Rows) (err error) {
+			queued := batch.Queue(changesSQL, zone.Epoch+zone.Start, zone.Epoch+zone.End, zone.Epoch)
+			queued.Query(func(rows pgx.Rows) (err error) {
 				changes, err = pgx.CollectRows(rows, pgx.RowToStructByPos[zone.Change])
 				return err
 			})

@@ -58,7 +58,9 @@ func TestRulesGivePostgresOffsets(t *testing.T) {
 			continue
 		}
 		var both [][]zone.Change
-		err := source.Changes(slices.Values([]string{"Asia/Tehran", name}), func(c []zone.Change) { both = append(both, c) })
+		err := source.Changes(slices.Values([]string{"Asia/Tehran", name}), func(c []zone.Change) {
+			both = append(both, c)
+		})
 		if err != nil {
 			t.Fatal(name, err)
 		}

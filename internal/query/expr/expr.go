@@ -86,7 +86,8 @@ func (e *Expr) Column(name string, rules *zone.Rules) *row.Computed {
 	const mostCheapParts = 8
 	c := &row.Computed{
 		Column: row.Column{Name: name, Type: e.root.of, Nullable: true}, From: e.From, Formula: formula{e.root, rules},
-		Text: e.root.text, Key: fmt.Sprintf("%q %s", name, e.root.text), Steps: e.root.steps(), Costly: e.Parts > mostCheapParts,
+		Text: e.root.text, Key: fmt.Sprintf("%q %s", name, e.root.text), Steps: e.root.steps(),
+		Costly: e.Parts > mostCheapParts,
 	}
 	if rules != nil {
 		c.Text, c.Key = c.Text+" in "+rules.Name, c.Key+rules.Hash
@@ -94,15 +95,16 @@ func (e *Expr) Column(name string, rules *zone.Rules) *row.Computed {
 	return c
 }
 
-// HasTwin reports whether the expression's column in a zone is another than in UTC, and close to that (row.Computed.Twin). Far from
-// the present, a bucket of a bucket can be NULL in only one of the two.
+// HasTwin reports whether the expression's column in a zone is another than in UTC, and close to that
+// (row.Computed.Twin). Far from the present, a bucket of a bucket can be NULL in only one of the two.
 func (e *Expr) HasTwin(rules *zone.Rules) bool {
 	return rules != nil && rules != zone.UTC && !e.root.has(func(p *part) bool {
 		return p.op == bucket && p.args[0].has((*part).takesZone)
 	})
 }
 
-// steps is as in a row.Computed, for numbers of ordinary length. Only a quotient or a rounding always takes big numbers.
+// steps is as in a row.Computed, for numbers of ordinary length. Only a quotient or a rounding always takes big
+// numbers.
 func (p *part) steps() int {
 	steps := 12
 	if p.op == divide || p.op == round {

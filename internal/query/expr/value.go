@@ -152,7 +152,8 @@ func bucketOf(unit string, day int64) (first, later int64) {
 	return first, first + days
 }
 
-// Near implements row.Formula. No zone is a whole day from UTC, so a moment can only be in the bucket before or the one after.
+// Near implements row.Formula. No zone is a whole day from UTC, so a moment can only be in the bucket before or the one
+// after.
 func (f formula) Near(value row.Cell) (cells []row.Cell) {
 	day := value.Int()
 	if day < firstDay-400 || day > endDay+400 { // no bucket is that far out, in any zone

@@ -18,8 +18,8 @@ type Source interface {
 	Changes(names iter.Seq[string], found func([]Change)) error
 }
 
-// Book is a Finder that asks its Source for each zone when that is first wanted, and never waits for it. One goroutine reads
-// all the zones that are wanted, in one session, and first those that most queries wait for.
+// Book is a Finder that asks its Source for each zone when that is first wanted, and never waits for it. One goroutine
+// reads all the zones that are wanted, in one session, and first those that most queries wait for.
 type Book struct {
 	source Source
 
@@ -30,7 +30,8 @@ type Book struct {
 
 // edition is what a Book has read since it last forgot all. Book.mu guards it.
 type edition struct {
-	names   map[string]string // in lower case, each with the name by which the source has that zone; nil until they are read
+	// names are in lower case, each with the name by which the source has that zone. It is nil until they are read.
+	names   map[string]string
 	rules   map[string]*Rules
 	pending []*Pending // the oldest first; a goroutine is reading exactly if there are any
 	failed  time.Time
@@ -86,8 +87,8 @@ func (b *Book) Forget() {
 	b.edition = &edition{rules: map[string]*Rules{}}
 }
 
-// Outlived reports whether the source's server is in another run than at the last call. That is how a server gets other data: a
-// session of Postgres keeps each zone as it first read it.
+// Outlived reports whether the source's server is in another run than at the last call. That is how a server gets other
+// data: a session of Postgres keeps each zone as it first read it.
 func (b *Book) Outlived(run uint64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -202,9 +203,9 @@ func (b *Book) names() (map[string]string, error) {
 	return all, err
 }
 
-// Watch reads the rules again each hour, until the context ends, and tells if any have changed. If the files of a running Postgres
-// are replaced, its new sessions have other rules than its old ones, and nothing announces that. A question that fails waits for the
-// next hour.
+// Watch reads the rules again each hour, until the context ends, and tells if any have changed. If the files of a
+// running Postgres are replaced, its new sessions have other rules than its old ones, and nothing announces that. A
+// question that fails waits for the next hour.
 func (b *Book) Watch(ctx context.Context, changed func()) {
 	for hours := time.Tick(time.Hour); ; {
 		select {

@@ -61,7 +61,8 @@ func TestACrowdAndItsMistakesCostTwoQuestions(t *testing.T) {
 		var crowd sync.WaitGroup
 		for i := range 100 {
 			crowd.Go(func() {
-				if rules, err := find(book, []string{"Asia/Tokyo", "asia/tokyo"}[i%2]); err != nil || rules.Offset(0) != tokyo {
+				if rules, err := find(book, []string{"Asia/Tokyo", "asia/tokyo"}[i%2]); err != nil ||
+					rules.Offset(0) != tokyo {
 					t.Error(rules, err)
 				}
 				if _, err := find(book, "Asia/"+strings.Repeat("x", i)); !errors.Is(err, zone.ErrUnknown) {
@@ -127,7 +128,8 @@ func TestASourceThatIsDownIsAskedOnceASecondUntilItIsBack(t *testing.T) {
 func TestAZoneIsFoundByItsFormerOrItsPresentName(t *testing.T) {
 	book := zone.NewBook(&source{further: []string{"Asia/Kolkata", "Asia/Saigon", "Europe/Kiev", "Europe/Kyiv"}})
 	for asked, read := range map[string]string{"Asia/Calcutta": "Asia/Kolkata", "Asia/Ho_Chi_Minh": "Asia/Saigon"} {
-		if rules, err := find(book, asked); err != nil || rules.Name != strings.ToLower(asked) || rules.Offset(0) != int64(len(read)) {
+		if rules, err := find(book, asked); err != nil || rules.Name != strings.ToLower(asked) ||
+			rules.Offset(0) != int64(len(read)) {
 			t.Errorf("%s: %+v, %v", asked, rules, err)
 		}
 	}

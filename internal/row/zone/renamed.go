@@ -1,7 +1,8 @@
 package zone
 
-// renamed has the zones that the Unicode CLDR, and so most browsers and phones, know by a name that IANA has replaced. Some
-// systems install only the present names, and old ones have only the former. Each name thus stands in for the other.
+// renamed has the zones that the Unicode CLDR, and so most browsers and phones, know by a name that IANA has replaced.
+// Some systems install only the present names, and old ones have only the former. Each name thus stands in for the
+// other.
 var renamed = [][2]string{
 	{"Africa/Asmera", "Africa/Asmara"},
 	{"America/Buenos_Aires", "America/Argentina/Buenos_Aires"},
