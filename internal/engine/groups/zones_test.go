@@ -6,7 +6,6 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -104,13 +103,47 @@ func TestUsersInEveryZoneShareTheirRoutesAndIndexes(t *testing.T) {
 		c.readsOf(open(0, 10))
 		c.buildIndexes()
 		atMost(t, "reads for a further zone", c.readsOf(open(10, zones))/(zones-10), mostReads)
-		atMost(t, "indexes", c.buildIndexes(), 1+strings.Count(text, `"after"`))
+		atMost(t, "indexes", c.buildIndexes(), 1)
 
 		repairs := c.stats.Repairs + c.stats.Hits
 		c.commit(c.event(row.Insert, events, 0, 2000, 150*day))
 		c.expect("polled views, and hits of another day",
 			[]int64{c.stats.Polled, c.stats.Repairs + c.stats.Hits - repairs}, []int{0, 0})
 	}
+}
+
+func TestAFewZonesGetAnExactIndexForAnOrderByYears(t *testing.T) {
+	c := newCalendar(t, madeUpZones{}, func(c *Config) { c.Views.Env.Tuning.Greedy = true })
+	for i := range 500 {
+		c.commit(c.event(row.Insert, i, 0, i, 50*day+int64(i)*hour))
+	}
+	list := func(zone, limit int) int {
+		text := eventsBy("year", fmt.Sprintf(`"order": [["day", "desc"], ["score", "desc"]], "limit": %d`, limit))
+		return c.readsOf(func() { c.connect(zone).open(text, zoneName(zone)) })
+	}
+	for zone := range 30 {
+		list(zone, 5)
+		c.buildIndexes()
+	}
+	c.expect("indexes", c.buildIndexes(), 1+8)
+	atMost(t, "reads in one of those zones", list(1, 6), 20)
+}
+
+func TestAListByDayReadsFewOfTheRowsThatHaveNone(t *testing.T) {
+	c := newCalendar(t, madeUpZones{})
+	ops := c.ops(row.Insert, "event", 20_000, func(i int) []int { return []int{i, 0, i} })
+	for i := range ops {
+		ops[i].Row = ops[i].Row.Append(nil)
+	}
+	c.commit(ops...)
+	list := func(cursor string, zone int) int {
+		text := eventsBy("day", `"order": [["day", "desc"], ["score", "asc"]], "limit": 20`+cursor)
+		return c.readsOf(func() { c.connect(zone).open(text, zoneName(zone)) })
+	}
+	list("", 0)
+	c.buildIndexes()
+	atMost(t, "reads for the first page", list("", 1), 300)
+	atMost(t, "reads for a later one", list(`, "after": {"day": null, "score": 10000}`, 2), 300)
 }
 
 func TestCountsInManyZonesLeaveOtherViewsTheShortcutsOfTheirTemplate(t *testing.T) {
@@ -166,7 +199,8 @@ func randomEventQuery(random *rand.Rand) string {
 		return `["` + column + `", "` + pick("asc", "desc") + `"` + pick("", "", `, "nulls first"`, `, "nulls last"`) +
 			`]`
 	}
-	order, cursor := by("day")+", "+by("score"), pick("", "", `{"day": `+date()+`}`, `{"day": `+date()+`, "score": 3}`)
+	order, cursor := by("day")+", "+by("score"), pick("", "", `{"day": `+date()+`}`,
+		`{"day": `+pick(date(), "null")+`, "score": 3}`)
 	if cursor != "" {
 		cursor = `, "` + pick("after", "start") + `": ` + cursor
 	} else {
@@ -213,7 +247,7 @@ func TestRandomListsByDayHaveTheRowsOfASort(t *testing.T) {
 				random.Int64N(int64(10+30*random.IntN(2))*day)-3*day)
 			odd := []row.Cell{nil, row.AppendInt(nil, row.Infinity), row.AppendInt(nil, row.MinusInfinity),
 				row.AppendInt(nil, 1<<60)}
-			if i := random.IntN(20 * len(odd)); i < len(odd) {
+			if i := random.IntN(int(2+seed%3*9) * len(odd)); i < len(odd) {
 				op.Row = storetest.IntRow(id, 1, 3).Append(odd[i])
 			}
 			all[id] = op.Row

@@ -56,16 +56,14 @@ const (
 	worthHalfLife = time.Hour // of an index that is not used
 	unusedFor     = 24 * time.Hour
 	maxCandidates = 1024
+	mostZoned     = 8 // indexes of a table
 )
 
-// specName is the same for indexes that differ only in a time zone other than UTC.
 func specName(s store.IndexSpec) string {
 	name := fmt.Sprint(s.Table.Name, s.Trigram, s.Words)
 	for _, column := range s.Order {
 		name += fmt.Sprintf(" %d %t %t %q", s.Table.ColumnAt(column.Column).ID, column.Desc, column.NullsLow, string(column.Path))
-		if c := s.Table.Computed(column.Column); c != nil && c.Twin != 0 {
-			name += "in a zone" + s.Table.Computed(c.Twin).Key
-		} else if c != nil {
+		if c := s.Table.Computed(column.Column); c != nil {
 			name += c.Key
 		}
 	}
@@ -93,22 +91,33 @@ func (a *Advisor) add(spec store.IndexSpec, waste float64, rows int) {
 	name := specName(spec)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.candidates[name] == nil && len(a.candidates) >= maxCandidates {
+	zoned := isZoned(spec)
+	if a.candidates[name] == nil && len(a.candidates) >= maxCandidates>>count(zoned) {
 		return
 	}
 	c := a.candidate(name, spec)
-	if c.worth > 0 && !slices.Equal(c.spec.Order, spec.Order) && firstZoned(spec.Table, spec.Order) >= 0 {
-		return // another zone has it
-	}
 	isNews := c.declared && !c.needed
 	c.spec, c.waste, c.needed = spec, c.waste+waste, c.declared
-	if c.worth > 0 || c.waste >= float64(buildWork*rows+leastBuild) {
+	if c.worth > 0 || c.waste >= float64(buildWork*rows+leastBuild) && (!zoned || a.hasRoomForZone(spec.Table)) {
 		isNews = isNews || c.worth == 0
 		c.worth, c.lastUsed = max(c.worth, c.waste/float64(rows+1)), a.reviewed
 	}
 	if isNews && a.Wake != nil {
 		a.Wake()
 	}
+}
+
+// isZoned reports whether an index is of one time zone. Its queries can do with the index that all zones share, so it gets only the
+// room that all others leave.
+func isZoned(spec store.IndexSpec) bool { return firstZoned(spec.Table, spec.Order) >= 0 }
+
+// hasRoomForZone bounds such indexes, since each costs every write. The caller owns mu.
+func (a *Advisor) hasRoomForZone(t *row.Table) bool {
+	zoned := 0
+	for _, c := range a.candidates {
+		zoned += count(c.worth > 0 && c.spec.Table.Name == t.Name && isZoned(c.spec))
+	}
+	return zoned < mostZoned
 }
 
 // candidate adds one if there is none. The caller owns mu.
@@ -151,7 +160,7 @@ func (a *Advisor) Wanted(now time.Duration, schema *row.Schema) (specs []store.I
 			c.lastUsed, c.needed = now, true
 		}
 		c.waste, c.needed = c.waste/float64(int(1)<<min(halvings, 30)), c.needed && c.declared
-		if now-c.lastUsed > unusedFor && c.worth > 0 {
+		if idle := now - c.lastUsed; c.worth > 0 && (idle > unusedFor || idle > worthHalfLife && isZoned(c.spec)) {
 			c.worth, c.waste = 0, 0
 		}
 		switch spec, fits := carryOver(c.spec, schema); {
@@ -174,6 +183,7 @@ func (a *Advisor) Wanted(now time.Duration, schema *row.Schema) (specs []store.I
 			specs = appendSpec(specs, spec)
 		}
 	}
+	slices.SortStableFunc(specs, func(p, q store.IndexSpec) int { return count(isZoned(p)) - count(isZoned(q)) })
 	return specs
 }
 

@@ -300,6 +300,11 @@ func (a *analysis) following(order []row.Sort, cursor row.Row, inclusive bool, c
 			return a.from(by, value, inclusive || len(cursor) > 0)
 		}
 		i := a.knownAt(by.Column)
+		if twin := a.table.Twin(by.Column); i < 0 && twin != 0 && twin != column {
+			if i = a.knownAt(twin); i >= 0 && a.known[i].value != nil { // the two agree only in NULL
+				i = -1
+			}
+		}
 		if i < 0 && row.IsComputed(column) && a.table.Twin(by.Column) == column {
 			value = a.table.Computed(by.Column).Reach(value, by.Desc)
 			by.Column = column

@@ -230,16 +230,27 @@ func (d *driver) hash(r *Reader, s *Source) {
 		d.byJoin = append(d.byJoin, joined{hashJoin(s, found.Row, false), int32(i)})
 		r.Spend(i & 1)
 	}
-	compare := func(a, b joined) int {
-		if a.hash != b.hash {
-			return cmp.Compare(a.hash, b.hash)
-		} else if s.Order == nil {
-			return cmp.Compare(a.place, b.place)
-		}
-		return r.Steps().Compare(s.Table, s.Order, d.rows[a.place].Row, d.rows[b.place].Row)
+	// Hashes differ between processes, so the work of sorting by them is not counted.
+	slices.SortFunc(d.byJoin, func(a, b joined) int {
+		return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(a.place, b.place))
+	})
+	if s.Order == nil {
+		return
 	}
-	slices.SortFunc(d.byJoin, compare)
-	d.byJoin = slices.CompactFunc(d.byJoin, func(a, b joined) bool { return compare(a, b) == 0 })
+	cells := func(j joined) row.Row { return d.rows[j.place].Row }
+	for rest := d.byJoin; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n].hash == rest[0].hash {
+			n++
+		}
+		if n > 1 {
+			Sort(r, s.Table, s.Order, rest[:n], cells)
+		}
+		rest = rest[n:]
+	}
+	d.byJoin = slices.CompactFunc(d.byJoin, func(a, b joined) bool {
+		return a.hash == b.hash && r.Steps().Compare(s.Table, s.Order, cells(a), cells(b)) == 0
+	})
 }
 
 // hashJoin hashes the join value of one of a source's rows, or of a parent row.

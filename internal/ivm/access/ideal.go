@@ -85,7 +85,7 @@ func (c *Cover) ideal() *scan {
 }
 
 // idealInZone returns nil unless the order has a column with a twin. It is the next thing to try once the twin is
-// served, since a year's rows may be too many to sort. The Advisor wants such an index for only one zone at a time.
+// served, since a year's rows may be too many to sort. The Advisor wants such an index for only a few zones.
 func (c *Cover) idealInZone() *scan {
 	if firstZoned(c.source.Table, c.source.Order) < 0 {
 		return nil

@@ -38,7 +38,7 @@ type stream struct {
 	// sorted, unless presorted is set. With no such columns, all the rows are one run.
 	ties      []row.Sort
 	presorted bool
-	rough     *row.Sort // as in the scan of its one range
+	rough     *roughOrder // as in the scan of its one range
 
 	rows    []store.Stored // the present run, from at on
 	at      int
@@ -226,7 +226,7 @@ func (m *merger) load(s *stream, until int) step {
 		}
 		switch {
 		case s.clipped && m.compare(found.Row, s.rows[m.batch-1].Row) > 0:
-			if s.rough != nil && m.isBeyond(*s.rough, found.Row, s.rows[m.batch-1].Row) {
+			if s.rough != nil && s.rough.isBeyond(m.reader, found.Row, s.rows[m.batch-1].Row) {
 				s.cursor.Close()
 				s.cursor = spent{}
 			}
@@ -253,13 +253,6 @@ func (m *merger) load(s *stream, until int) step {
 		return ended
 	}
 	return yielded
-}
-
-// isBeyond reports whether all rows from one on, in the order of a column's twin, follow a last one in that of the
-// column.
-func (m *merger) isBeyond(by row.Sort, cells, last row.Row) bool {
-	t := m.source.Table
-	return by.Compare(t, t.Cell(cells, t.Twin(by.Column)), lastTwin(t, by, last)) > 0
 }
 
 func (s *stream) fence(failed store.Stored) step {

@@ -29,7 +29,7 @@ type scan struct {
 	reverse  bool
 	complete bool
 	// rough is set, in the place of gives, if the order goes on by a column whose twin comes after the prefix.
-	rough *row.Sort
+	rough *roughOrder
 	// ordersAll says that the rows of a range which fail the tests come in the order of gives too.
 	ordersAll bool
 
@@ -205,7 +205,7 @@ func (s *scan) matchRest() {
 // matchOrder finds how much of the source's order the index's columns after the prefix give.
 func (s *scan) matchOrder(rest []row.Sort) {
 	s.ordersAll = true
-	for _, wanted := range s.cover.source.Order {
+	for i, wanted := range s.cover.source.Order {
 		inPrefix := slices.ContainsFunc(s.prefix, func(t Term) bool { return t.Column == wanted.Column })
 		switch {
 		case len(rest) == 0:
@@ -217,7 +217,8 @@ func (s *scan) matchOrder(rest []row.Sort) {
 			s.ordersAll = s.ordersAll && inPrefix
 		case s.gives == nil && rest[0].NullsLow == wanted.NullsLow && row.IsComputed(rest[0].Column) &&
 			rest[0].Column == s.index.Table.Twin(wanted.Column):
-			s.rough, s.reverse = &wanted, rest[0].Desc != wanted.Desc
+			s.reverse = rest[0].Desc != wanted.Desc
+			s.rough = newRoughOrder(s.index.Table, s.cover.source.Order[i:], rest, s.reverse)
 			return
 		default:
 			return

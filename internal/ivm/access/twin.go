@@ -59,6 +59,43 @@ func lastTwin(t *row.Table, by row.Sort, cells row.Row) row.Cell {
 	return column.Reach(column.Value(cells), !by.Desc)
 }
 
+// roughOrder is the start of an order whose first column an index has only the twin of.
+type roughOrder struct {
+	table *row.Table
+	by    row.Sort
+	then  []row.Sort // as far as the index has the rest of the order, for each value of the twin
+}
+
+// newRoughOrder takes an order and the columns of an index, each from that first column on.
+func newRoughOrder(t *row.Table, order, index []row.Sort, reverse bool) *roughOrder {
+	n := 1
+	for ; n < min(len(order), len(index)); n++ {
+		wanted, has := order[n], index[n]
+		if !sameKeys(wanted, has) || reverse != (wanted.Desc != has.Desc) ||
+			wanted.NullsLow != has.NullsLow && t.ColumnAt(has.Column).Nullable {
+			break
+		}
+	}
+	return &roughOrder{t, order[0], order[1:n]}
+}
+
+// isBeyond reports whether all rows from one on, as the index has them, follow a last one in the order.
+func (o *roughOrder) isBeyond(r *Reader, cells, last row.Row) bool {
+	t, column := o.table, o.table.Computed(o.by.Column)
+	twin, value := t.Cell(cells, column.Twin), column.Value(last)
+	if place := o.by.Compare(t, twin, column.Reach(value, !o.by.Desc)); place != 0 {
+		return place > 0
+	}
+	// No later twin can matter. If no row of this one comes before the last row's value, the rest of the order decides.
+	if value != nil && value.Int() != row.Infinity && value.Int() != row.MinusInfinity {
+		before := row.AppendInt(nil, value.Int()+int64(2*count(o.by.Desc)-1))
+		if o.by.Compare(t, twin, column.Reach(before, !o.by.Desc)) <= 0 {
+			return false
+		}
+	}
+	return r.Steps().Compare(t, o.then, cells, last) > 0
+}
+
 // AppendLastKey adds the start of a sort key on the source's first axis, which no row passes unless it follows a last
 // one.
 func (s *Source) AppendLastKey(dst []byte, axis []row.Sort, last row.Row, enough int) []byte {
