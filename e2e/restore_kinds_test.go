@@ -67,6 +67,7 @@ type restoreKind struct {
 	backUp, restore string
 	unpaused        bool
 	flags           []string
+	asks            bool   // the dump looks whole, so resume needs a flag; without one here, that is --whole
 	holdsAll        string // what resume gives as its reason, if it must
 }
 
@@ -82,23 +83,24 @@ const (
 func TestEachKindOfRestoreHoldsTheWritesThatItMust(t *testing.T) {
 	t.Parallel()
 	const earlier = `; psql "$APP" -c 'UPDATE levada.meta SET version = 31'`
+	rowsOnly := []string{"--rows-only"}
 	for name, kind := range map[string]restoreKind{
-		"a whole dump in place":                      {backUp: dumpWith, restore: inPlace},
-		"a whole dump into a new database":           {backUp: dumpWith, restore: elsewhere},
-		"a whole dump, with no pause":                {backUp: dumpWith, restore: inPlace, unpaused: true},
-		"a whole dump, in parallel":                  {backUp: dumpWith, restore: inPlace + " -j 3"},
-		"a whole dump, in one transaction":           {backUp: dumpWith, restore: inPlace + " -1"},
-		"a whole dump, its rows last":                {backUp: dumpWith, restore: freeSlots + afresh + `pg_restore -s -d "$APP" dump && pg_restore -a --disable-triggers -d "$APP" dump`},
+		"a whole dump in place":                      {asks: true, backUp: dumpWith, restore: inPlace},
+		"a whole dump into a new database":           {asks: true, backUp: dumpWith, restore: elsewhere},
+		"a whole dump, with no pause":                {asks: true, backUp: dumpWith, restore: inPlace, unpaused: true},
+		"a whole dump, in parallel":                  {asks: true, backUp: dumpWith, restore: inPlace + " -j 3"},
+		"a whole dump, in one transaction":           {asks: true, backUp: dumpWith, restore: inPlace + " -1"},
+		"a whole dump, its rows last":                {asks: true, backUp: dumpWith, restore: freeSlots + afresh + `pg_restore -s -d "$APP" dump && pg_restore -a --disable-triggers -d "$APP" dump`},
 		"a dump of restored rows, made in the pause": {backUp: dumpRows, restore: refill + " && " + dumpWith + " && " + elsewhere, holdsAll: "made during a pause"},
 		"a dump of a partial restore":                {backUp: dumpWith + "-T 'account*'", restore: inPlace + " && " + dumpWith + " && " + inPlace + " -j 3", holdsAll: "after another restore"},
 		"that, with no comments":                     {backUp: dumpWith + "-T 'account*'", restore: inPlace + " && " + dumpWith + "--no-comments && " + inPlace, holdsAll: "after another restore"},
 		"that, with nothing to count restores": {backUp: dumpWith + "-T 'account*' --exclude-table-data levada.arrival", holdsAll: "after another restore",
 			restore: inPlace + " && " + dumpWith + " && " + inPlace},
-		"a whole dump with no comments": {backUp: dumpWith + "--no-comments", restore: inPlace},
+		"a whole dump with no comments": {asks: true, backUp: dumpWith + "--no-comments", restore: inPlace},
 		"a dump of a restored copy with other rows": {backUp: dumpWith + ` && pg_dump --data-only -t 'line*' -f rows "$APP"`, holdsAll: "after another restore",
 			restore: elsewhere + ` && psql "$APP" -v ON_ERROR_STOP=1 -c 'TRUNCATE line' -f rows && ` + dumpWith + " && " + elsewhere},
-		"a whole dump, twice":                {backUp: dumpWith, restore: inPlace + " && " + inPlace},
-		"a whole dump, and then a migration": {backUp: dumpWith, restore: inPlace + ` && psql "$APP" -c 'CREATE TABLE later (id int PRIMARY KEY)'`},
+		"a whole dump, twice":                {asks: true, backUp: dumpWith, restore: inPlace + " && " + inPlace},
+		"a whole dump, and then a migration": {asks: true, backUp: dumpWith, restore: inPlace + ` && psql "$APP" -c 'CREATE TABLE later (id int PRIMARY KEY)'`},
 		"a whole dump, and then another's table": {backUp: dumpWith + ` && pg_dump -Fc -f other -t 'account*' "$APP"`, holdsAll: "another backup: public.account",
 			restore: inPlace + ` && pg_restore --clean -d "$APP" other`},
 		"a copy from a template":            {backUp: copyAside, restore: swapNames},
@@ -111,9 +113,12 @@ func TestEachKindOfRestoreHoldsTheWritesThatItMust(t *testing.T) {
 		"only rows, with no pause":          {backUp: dumpRows, restore: refill, unpaused: true, flags: []string{"--rows-only"}, holdsAll: "only rows"},
 		"a table that clients only read":    {backUp: dumpWith + "-t 'folder*'", restore: inPlace, holdsAll: "pause"},
 		"a table that is not synced":        {backUp: dumpWith + "-t 'account*'", restore: inPlace, holdsAll: "pause"},
-		"a dump without a table's rows":     {backUp: dumpWith + "--exclude-table-data 'folder*'", restore: elsewhere, holdsAll: "public.folder"},
-		"a dump without a partition's rows": {backUp: dumpWith + "--exclude-table-data event_1", restore: inPlace, holdsAll: "public.event_1"},
-		"a dump without a partition":        {backUp: dumpWith + "-T event_1", restore: freeSlots + afresh + `{ pg_restore -d "$APP" dump || true; }`, holdsAll: "public.event_1"},
+		"a dump without a table's rows":     {backUp: dumpWith + "--exclude-table-data 'folder*'", restore: elsewhere, asks: true, flags: rowsOnly, holdsAll: "only rows"},
+		"a dump without a partition's rows": {backUp: dumpWith + "--exclude-table-data event_1", restore: inPlace, asks: true, flags: rowsOnly, holdsAll: "only rows"},
+		"a dump without a partition":        {backUp: dumpWith + "-T event_1", restore: freeSlots + afresh + `{ pg_restore -d "$APP" dump || true; }`, asks: true, flags: rowsOnly, holdsAll: "only rows"},
+		"a dump without a table's rows, while the app inserts": {backUp: dumpWith + "--exclude-table-data 'folder*'", asks: true, flags: rowsOnly, holdsAll: "only rows",
+			restore: freeSlots + afresh + `pg_restore -d "$APP" --section pre-data --section data dump &&
+				psql "$APP" -c 'INSERT INTO folder DEFAULT VALUES' && pg_restore -d "$APP" --section post-data dump`},
 		"one schema, while the app inserts": {backUp: dumpWith + "-n public", holdsAll: "lacks the schema levada",
 			restore: freeSlots + afresh + `psql "$APP" -c 'DROP SCHEMA public'; pg_restore -d "$APP" --section pre-data --section data dump;
 				psql "$APP" -c 'INSERT INTO line DEFAULT VALUES'; pg_restore -d "$APP" --section post-data dump || true`},
@@ -144,6 +149,12 @@ func (k restoreKind) test(t *testing.T) {
 	}
 	run(k.restore)
 	w.exec(addLine)
+	if k.asks {
+		w.levada("resume", "--upstream", w.Upstream).want(1, "nothing was changed", "--whole", "--rows-only")
+		if k.flags == nil {
+			k.flags = []string{"--whole"}
+		}
+	}
 	said := w.levada(append([]string{"resume", "--upstream", w.Upstream}, k.flags...)...)
 	if said.want(0, k.holdsAll); strings.Contains(said.text, "is held") != (k.holdsAll != "") {
 		t.Errorf("it says: %s", said.text)
@@ -222,7 +233,7 @@ func TestAQueuedWriteReachesNoNewRowOnceARestoreIsUndone(t *testing.T) {
 		flags          []string
 		original, copy string
 	}{
-		"with no command":  {false, nil, "saved", "held"},
+		"with no pause":    {false, nil, "saved", "held"},
 		"said to be whole": {true, []string{"--whole"}, "saved", "held"},
 		"after a pause":    {true, []string{}, "held, maybe saved", "held, maybe saved"},
 	} {
@@ -239,9 +250,8 @@ func TestAQueuedWriteReachesNoNewRowOnceARestoreIsUndone(t *testing.T) {
 			if swapBack(); c.paused {
 				w.pause()
 			}
-			if w.exec(insert); c.paused {
-				w.resume(c.flags...)
-			}
+			w.exec(insert)
+			w.resume(c.flags...)
 			sawOriginal.wantOutcome(c.original)
 			sawCopy.wantOutcome(c.copy)
 		})

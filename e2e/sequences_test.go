@@ -18,7 +18,6 @@ func TestResumeSkipsTheIDsThatRestoredFilesHaveLost(t *testing.T) {
 	w := start(t, restoredLines, devcluster.Options{})
 	restore := w.snapshotDisks()
 	w.exec(addLine)
-	w.Nodes[0].Kill()
 	restore()
 	resume := func(flags ...string) outcome {
 		return w.levada(append([]string{"resume", "--upstream", w.Upstream}, flags...)...)
@@ -39,15 +38,15 @@ func TestResumeSkipsTheIDsThatRestoredFilesHaveLost(t *testing.T) {
 	}
 }
 
-// So it is with no Levada, as lab/plain/computed-key.sh shows.
-func TestAComputedKeyIsGivenAgainButResumeNamesItsSequenceAndAWriteToItIsHeld(t *testing.T) {
+func TestResumeAsksAboutAComputedKeyAndAWriteToALostOneIsHeld(t *testing.T) {
 	t.Parallel()
 	w := start(t, openTables("CREATE SEQUENCE s; CREATE TABLE line (id text PRIMARY KEY DEFAULT 'INV-' || nextval('s'))", "line"), devcluster.Options{})
 	restore := w.snapshotDisks()
 	w.exec("INSERT INTO line DEFAULT VALUES")
 	queued := w.queueOffline(1, client.Delete("line", client.Values{"id": "INV-1"}))
 	restore()
-	w.levada("resume", "--upstream", w.Upstream).want(0, "Skipped no id of public.s: public.line.id is computed")
+	w.levada("resume", "--upstream", w.Upstream).want(1, "nothing was changed", "public.s: public.line.id is computed")
+	w.resume("--skip-ids", "public.s=0")
 	w.exec("INSERT INTO line DEFAULT VALUES")
 	if queued.wantOutcome("held"); w.value("SELECT id FROM line") != "INV-1" {
 		t.Errorf("the new line is %q", w.value("SELECT id FROM line"))

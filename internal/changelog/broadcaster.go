@@ -39,7 +39,7 @@ type broadcaster struct {
 
 func (p *publisher) broadcast(ctx context.Context, seen uint64) error {
 	a := &broadcaster{publisher: p}
-	a.monitor.saw(p.epoch, seen)
+	a.monitor.saw(p.epoch, "", seen)
 	a.monitor.first.sentAt = time.Now()
 	defer p.log.failover.listen(func(b *live) {
 		if b.epoch == p.epoch {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/nats-io/nats.go"
+
+	"github.com/levada-sync/levada/internal/pg/seal"
 )
 
 // A live batch's reply subject says where to ask its tailer for earlier batches. It also identifies that tailer:
@@ -65,6 +67,8 @@ type tailerStatus struct {
 	epoch   string
 	version uint64 // the latest of that epoch that is known to have been published
 
+	delivery seal.Delivery // the latest such commit whose line is known
+
 	second time.Time // when a second tailer last sent anything
 	first  struct {
 		epoch   string
@@ -82,7 +86,7 @@ func (h *tailerMonitor) hear(b *live) {
 	if h.current != "" && b.epoch != h.current {
 		return
 	}
-	h.note(b.epoch, b.last)
+	h.note(b.epoch, b.line, b.last)
 	now, first := time.Now(), &h.first
 	if strings.HasPrefix(b.address, secondPrefix) {
 		h.second = now
@@ -97,10 +101,10 @@ func (h *tailerMonitor) hear(b *live) {
 	}
 }
 
-func (h *tailerMonitor) saw(epoch string, version uint64) {
+func (h *tailerMonitor) saw(epoch, line string, version uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.note(epoch, version)
+	h.note(epoch, line, version)
 }
 
 func (h *tailerMonitor) expect(epoch string) {
@@ -109,7 +113,10 @@ func (h *tailerMonitor) expect(epoch string) {
 	h.current = epoch
 }
 
-func (h *tailerMonitor) note(epoch string, version uint64) {
+func (h *tailerMonitor) note(epoch, line string, version uint64) {
+	if line != "" && (epoch != h.delivery.Epoch || version > h.delivery.Version) {
+		h.delivery = seal.Delivery{Epoch: epoch, Line: line, Version: version}
+	}
 	if version > 0 && (epoch != h.epoch || version > h.version) {
 		h.epoch, h.version = epoch, version
 	}

@@ -197,7 +197,7 @@ func (t *tailer) checkLog(ctx context.Context) error {
 	}
 	if head, err := t.Log.stream.head(ctx, "*"); err == nil {
 		if b, _, err := parseBatch(head.data); err == nil {
-			t.monitor.saw(b.epoch, head.last)
+			t.monitor.saw(b.epoch, b.line, head.last)
 		}
 	}
 	return nil
@@ -213,7 +213,7 @@ func (t *tailer) identify(ctx context.Context) error {
 
 func (t *tailer) options() tail.Options {
 	h := t.monitor.get()
-	return tail.Options{SeenEpoch: h.epoch, SeenVersion: h.version}
+	return tail.Options{SeenEpoch: h.epoch, SeenVersion: h.version, Delivered: h.delivery}
 }
 
 // standBy returns when no owner of the slot has come any further for a while.
@@ -267,7 +267,7 @@ func (t *tailer) readAsFirst(ctx context.Context) error {
 	r.next = func(ctx context.Context) (row.Transaction, error) {
 		next, err := tail.Next(ctx)
 		if err == nil && !next.More { // the log may deliver it without our hearing that
-			t.monitor.saw(r.epoch, next.Version)
+			t.monitor.saw(r.epoch, next.Line, next.Version)
 		}
 		return next, err
 	}

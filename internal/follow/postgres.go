@@ -44,7 +44,7 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 		before := identity
 		current := &postgresState{origin: store.Origin{Database: before.Database}, secret: before.Secret, ledger: before.Ledger}
 		err := retry.Ask(ctx, f.logger, func(ctx context.Context) (err error) {
-			if current.origin.History, err = db.History(ctx); err != nil {
+			if current.origin.History, err = f.testify(ctx, before.Database); err != nil {
 				return err
 			}
 			current.origin.Epoch, err = epochs.Current(ctx, db)

@@ -7,12 +7,6 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// History returns what Tail.History would now.
-func (db *DB) History(ctx context.Context) (uint64, error) {
-	now, err := db.Now(ctx)
-	return now.History, err
-}
-
 // Moment is how Postgres stands.
 type Moment struct {
 	Position uint64    // that no commit so far is past

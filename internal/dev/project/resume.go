@@ -22,7 +22,7 @@ func (r *Reloader) resume(ctx context.Context, nodeRuns bool) error {
 		return err
 	}
 	s, err := seal.ReadFrom(ctx, db)
-	if err != nil || s.Installed && !s.Foreign() && len(s.Replaced) == 0 { // for a table that is gone, an apply will do
+	if err != nil || s.Installed && !s.Foreign() && len(s.Replaced) == 0 && !s.Lost { // for a table that is gone, an apply will do
 		return err
 	}
 	if !s.Installed && !nodeRuns {

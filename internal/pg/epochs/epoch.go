@@ -11,6 +11,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/schema"
+	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -161,6 +162,9 @@ func historyOfCopy(ctx context.Context, db *pg.DB, conn *pgx.Conn, epoch, line s
 	}
 	if err != nil || has {
 		return e.History, err
+	}
+	if err := seal.NoteLoss(ctx, conn, seal.Delivery{Epoch: epoch, Line: line, Version: version}); err != nil {
+		return 0, err
 	}
 	return 0, errors.Join(pg.Ended(ReasonForked), End(ctx, conn, epoch, ReasonForked))
 }

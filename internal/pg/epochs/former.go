@@ -19,8 +19,7 @@ import (
 // DoubtPrimary returns a Need if the server may have been stopped for a failover, and have come back. Under a quorum, the
 // standbys that still follow it would confirm its commits.
 func DoubtPrimary(ctx context.Context, db *pg.DB, conn *pgx.Conn) ([]pg.Need, error) {
-	var restarted bool
-	if err := conn.QueryRow(ctx, restartedSQL).Scan(&restarted); !restarted {
+	if restarted, err := Restarted(ctx, conn); !restarted {
 		return nil, err
 	}
 	standbys, err := failover.Read(ctx, conn, db.FailoverMayLoseWrites)
@@ -63,8 +62,7 @@ func confirm(ctx context.Context, db *pg.DB, epoch string, awaitMore func(contex
 	if err != nil {
 		return 0, err
 	}
-	var restarted bool
-	if err := control.Conn.QueryRow(ctx, restartedSQL).Scan(&restarted); err != nil {
+	if restarted, err := Restarted(ctx, control.Conn); err != nil {
 		return 0, err
 	} else if restarted {
 		return 0, errors.New("no tailer has followed Postgres since it restarted")
@@ -104,7 +102,11 @@ func awaitEverySynchronous(ctx context.Context, db *pg.DB, conn *pgx.Conn, posit
 // ChooseTimelineSQL lets processes go back to this server from a later timeline.
 const ChooseTimelineSQL = "update levada.applied set resumed_at = greatest(resumed_at + 1, extract(epoch from clock_timestamp()) * 1e6)"
 
-// restartedSQL says whether Postgres has been stopped since a tailer last followed it, as it is for a failover.
-const restartedSQL = "select coalesce((select history from levada.mark order by position desc limit 1) <> " + pg.HistorySQL + ", false)"
+// Restarted says whether Postgres has been stopped since a tailer last followed it, as it is for a failover or a restore of files.
+func Restarted(ctx context.Context, conn *pgx.Conn) (restarted bool, err error) {
+	err = conn.QueryRow(ctx, "select coalesce((select history from levada.mark order by position desc limit 1) <> "+pg.HistorySQL+", false)").
+		Scan(&restarted)
+	return restarted, err
+}
 
 const StandbysNeedKind = "standbys"

@@ -21,7 +21,6 @@ const (
 	ReplaceRate   = "drop table rate; create table rate (id int primary key)"
 	ReplaceAll    = "drop table report.item; " + ReplaceItem + "; " + ReplaceEvent + "; " + ReplaceRate + "; " + ReplaceLedger // its key comes last
 	ReplaceFence  = "; alter table levada.fence rename to stayed; create table levada.fence (like levada.stayed including all)"
-	NoRows        = "; delete from levada.filled" // as in a dump from before the first
 	SecretSQL     = "select secret::text from levada.meta"
 
 	// BeginWrite is what a mutator's claim does, as far as the seal goes.

@@ -12,6 +12,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/harness"
 	"github.com/levada-sync/levada/internal/pg/inspect"
 	"github.com/levada-sync/levada/internal/pg/restore"
+	"github.com/levada-sync/levada/internal/pg/restore/idskip"
 )
 
 func pause(f *harness.Fixture) { f.Helper(); f.Must(restore.Pause(f.Ctx, f.DB, time.Minute)) }
@@ -129,5 +130,5 @@ func TestResumeTakesNamesThatAreNoUTF8(t *testing.T) {
 		`do $$ begin execute format('create table %I (id serial)', convert_from('\xe9', 'SQL_ASCII')); end $$`), sealedTables())
 	f.Tail.Close()
 	f.Exec(harness.ReplaceAll)
-	f.WantResumed(restore.Ending{SkipIDs: 1}, true)
+	f.WantResumed(restore.Ending{SkipIDs: idskip.Margins{Usual: 1}}, true)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -16,6 +15,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/restore/idskip"
 	"github.com/levada-sync/levada/internal/pg/schema"
 	"github.com/levada-sync/levada/internal/pg/seal"
+	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -70,8 +70,13 @@ type Ending struct {
 	Reset bool
 	// Reassign is Apply's.
 	Reassign install.Reassign
-	// SkipIDs is the margin of idskip.Skip.
-	SkipIDs int64
+	// Release says what becomes of the declared queries that the file lacks. Unless it has a date, they are withdrawn if
+	// the configuration may have gone back, and are otherwise kept for the usual time.
+	Release declare.Release
+	// SkipIDs says how far the sequences move.
+	SkipIDs idskip.Margins
+	// NodePatience is how long to wait for a node to say which ids were skipped before.
+	NodePatience time.Duration
 	// StandbyPatience is how long to wait for the awaited standbys.
 	StandbyPatience time.Duration
 	// CheckRules is Apply's check.
@@ -84,34 +89,64 @@ type Ending struct {
 type Outcome struct {
 	NewGeneration string // why one was started, or ""
 	Skipped       idskip.Report
+	Unheard       bool // no node has said which ids were skipped before
+	WentBack      bool // the stored configuration may have been a backup's
 	install.Applied
 }
 
 // End installs what is missing, applies the pg.DB's tables and rules, skips ids and renews the seal. It refuses a database that
-// plainly is not whole yet.
+// plainly is not whole yet, and changes nothing while it has a question for the operator.
 //
 // It may be killed anywhere and run again: until one transaction renews the seal and starts the generation, every step leaves
 // the seal as broken as it was, and for the same reason.
 func (r Ending) End(ctx context.Context, db *pg.DB) (done Outcome, err error) {
 	err = operate(ctx, db, func(conn *pgx.Conn, found seal.State) error {
-		err := r.prepare(ctx, db, conn, found)
-		if err == nil {
-			done.Skipped, err = idskip.Skip(ctx, conn, r.SkipIDs)
+		ids, err := r.prepare(ctx, db, conn, found)
+		if err == nil && !r.Migrated {
+			done.Skipped, err = ids.Skip(ctx, conn)
 		}
-		var why string
+		var renewed Outcome
 		if err == nil {
-			err = pgx.BeginFunc(ctx, conn, func(pgx.Tx) (err error) {
-				why, err = r.renew(ctx, db, conn, &done.Applied)
-				return err
-			})
+			err = pgx.BeginFunc(ctx, conn, func(pgx.Tx) error { return r.renew(ctx, db, conn, &renewed) })
 		}
 		if err != nil {
 			return err
 		}
-		done.NewGeneration = why
+		done.NewGeneration, done.WentBack, done.Applied = renewed.NewGeneration, renewed.WentBack, renewed.Applied
+		if !r.Migrated {
+			if done.Unheard, err = r.skipPastRecalled(ctx, conn, ids); err != nil {
+				return err
+			}
+		}
 		return awaitOperation(ctx, db, conn, r.StandbyPatience)
 	})
 	return done, err
+}
+
+// skipPastRecalled waits for a node, which may know of a skip that the restore has undone. Only a renewed seal lets it say
+// so. The sequences then move again, and so does the epoch, since that is when the nodes take note.
+func (r Ending) skipPastRecalled(ctx context.Context, conn *pgx.Conn, ids idskip.Plan) (unheard bool, _ error) {
+	for {
+		heard, err := idskip.AwaitRecall(ctx, conn, r.NodePatience)
+		if err != nil {
+			return false, err
+		}
+		if s, err := seal.Read(ctx, conn); err != nil || !s.Lost || s.Foreign() || len(s.Replaced) > 0 {
+			return !heard, err
+		}
+		if _, err := ids.Skip(ctx, conn); err != nil {
+			return false, err
+		}
+		err = pgx.BeginFunc(ctx, conn, func(pgx.Tx) error {
+			if _, err := conn.Exec(ctx, seal.EndEpochSQL); err != nil {
+				return err
+			}
+			return seal.Accept(ctx, conn)
+		})
+		if err != nil {
+			return false, err
+		}
+	}
 }
 
 func awaitOperation(ctx context.Context, db *pg.DB, conn *pgx.Conn, patience time.Duration) error {
@@ -126,69 +161,104 @@ func awaitOperation(ctx context.Context, db *pg.DB, conn *pgx.Conn, patience tim
 	return nil
 }
 
-// prepare checks the database against the file, and then installs all that writes need.
-func (r Ending) prepare(ctx context.Context, db *pg.DB, conn *pgx.Conn, found seal.State) error {
+// prepare checks the database against the file and the operator's words, and then installs all that writes need.
+func (r Ending) prepare(ctx context.Context, db *pg.DB, conn *pgx.Conn, found seal.State) (ids idskip.Plan, _ error) {
 	switch {
 	case found.Partial:
-		return errors.New("the schema levada lacks its keys, so the restore has not ended; if it has failed, run it again")
+		return ids, errors.New("the schema levada lacks its keys, so the restore has not ended; if it has failed, run it again")
 	case r.Migrated && (found.NewLedger || !found.Installed):
-		return errors.New("the ledger was replaced or is missing, which no migration does: leave out --migrated")
+		return ids, errors.New("the ledger was replaced or is missing, which no migration does: leave out --migrated")
+	case r.Migrated && found.Lost:
+		return ids, errors.New("the database has lost commits, which no migration does: leave out --migrated")
 	}
 	wanted := db
 	if blind, err := install.IsBlind(ctx, conn, found); err != nil {
-		return err
+		return ids, err
 	} else if blind {
 		wanted = wanted.WithAllColumns()
+	}
+	earlier, err := isEarlierBackup(ctx, conn, found)
+	if err != nil {
+		return ids, err
 	}
 	described, err := install.DescribeUninstalled(ctx, wanted, conn)
 	if err == nil {
 		err = r.CheckRules(described.Schema)
 	}
 	if err != nil {
-		return fmt.Errorf("nothing was changed, since the restore has not ended or the file does not fit the database: %w", err)
+		return ids, fmt.Errorf("nothing was changed, since the restore has not ended or the file does not fit the database: %w", err)
 	}
-	if _, err := conn.Exec(ctx, fmt.Sprintf("rollback; set levada.upgrades_backup = %t", found.Foreign())); err != nil {
-		return err
+	if ids, err = r.ask(ctx, conn, found, earlier, described.Notes); err != nil {
+		return ids, fmt.Errorf("nothing was changed, since %w", err)
+	}
+	if _, err := conn.Exec(ctx, fmt.Sprintf("rollback; set levada.upgrades_backup = %t", earlier)); err != nil {
+		return ids, err
 	}
 	if err := install.New(db).RunInstall(ctx, conn, true); err != nil {
-		return err
+		return ids, err
 	}
 	if err := r.InstallLedger(ctx); err != nil {
-		return err
+		return ids, err
 	}
 	if !r.Migrated {
 		if err := install.MendGrants(ctx, conn); err != nil {
-			return err
+			return ids, err
 		}
 	}
-	return schema.SetIdentities(ctx, conn, described.Notes)
+	return ids, schema.SetIdentities(ctx, conn, described.Notes)
 }
 
-// renew is the transaction that lets writes in. It returns why it has started a generation, or "".
-func (r Ending) renew(ctx context.Context, db *pg.DB, conn *pgx.Conn, applied *install.Applied) (why string, _ error) {
+// ask fails with all the questions that the operator has yet to answer.
+func (r Ending) ask(ctx context.Context, conn *pgx.Conn, found seal.State, earlier bool, synced []schema.Note) (idskip.Plan, error) {
+	var whole error
+	if found.Installed && !earlier {
+		if _, whole = r.whyApart(ctx, conn, found); whole != nil && !errors.Is(whole, ErrWholeOrNot) {
+			return idskip.Plan{}, whole
+		}
+	}
+	var tables []uint32
+	for _, n := range synced {
+		if n.Wanted.Name != row.Ledger().Name {
+			tables = append(tables, n.Shape.OID)
+		}
+	}
+	ids, err := r.SkipIDs.Plan(ctx, conn, tables)
+	if whole != nil && err != nil {
+		return ids, fmt.Errorf("%w\nBesides, %w", whole, err)
+	}
+	return ids, errors.Join(whole, err)
+}
+
+// renew is the transaction that lets writes in.
+func (r Ending) renew(ctx context.Context, db *pg.DB, conn *pgx.Conn, done *Outcome) error {
 	if _, err := conn.Exec(ctx, "select from levada.meta for no key update"); err != nil { // as levada.want does
-		return "", err
+		return err
 	}
 	s, err := seal.Read(ctx, conn)
 	if err != nil {
-		return "", err
+		return err
 	}
 	onlyApplies := r.Migrated && !s.Foreign() && len(s.Replaced) == 0
 	if !onlyApplies {
-		if why, err = r.whyApart(ctx, conn, s); err != nil {
-			return "", err
+		if done.NewGeneration, err = r.whyApart(ctx, conn, s); err != nil {
+			return err
 		}
 	}
-	if *applied, err = install.StoreTables(ctx, conn, db.Wanted, install.Unattended(r.Reset), r.Reassign); err != nil {
-		return "", err
+	if !r.Migrated && !r.Reset {
+		if done.WentBack, err = mayHaveGoneBack(ctx, conn, s); err != nil {
+			return err
+		}
+	}
+	if done.Applied, err = install.StoreTables(ctx, conn, db.Wanted, r.release(done.WentBack), r.Reassign); err != nil {
+		return err
 	} else if onlyApplies {
-		return "", seal.Unpause(ctx, conn)
+		return seal.Unpause(ctx, conn)
 	}
 	if _, err := conn.Exec(ctx, "update levada.seal set blind = false where $1", r.Reset); err != nil {
-		return "", err
+		return err
 	}
 	if _, err := conn.Exec(ctx, epochs.ChooseTimelineSQL+" where not $1", r.Migrated); err != nil {
-		return "", err
+		return err
 	}
 	if !s.Kept() {
 		err = failover.AskAgain(ctx, conn)
@@ -196,8 +266,11 @@ func (r Ending) renew(ctx context.Context, db *pg.DB, conn *pgx.Conn, applied *i
 	if err == nil {
 		err = seal.Renew(ctx, conn)
 	}
-	if err == nil && why != "" {
+	if err == nil && done.NewGeneration != "" {
 		err = seal.StartGeneration(ctx, conn)
+	}
+	if err == nil && !r.Migrated {
+		err = seal.Accept(ctx, conn)
 	}
 	if err == nil && !r.Migrated {
 		_, err = conn.Exec(ctx, install.DoubtColumnsSQL)
@@ -205,46 +278,15 @@ func (r Ending) renew(ctx context.Context, db *pg.DB, conn *pgx.Conn, applied *i
 	if err == nil {
 		_, err = conn.Exec(ctx, schema.RenumberSQL)
 	}
-	return why, err
+	return err
 }
 
-// whyApart says why the fence, the ledger and the tables may be from different moments. It returns "" if they are not, and
-// the fence then knows by itself what was lost.
-func (r Ending) whyApart(ctx context.Context, conn *pgx.Conn, s seal.State) (string, error) {
-	if s.Moved && !s.Unsealed { // fresh servers count OIDs alike, so a dump's ledger can get the one that it had
-		arrived, err := s.FromDump(ctx, conn)
-		if s.NewLedger = s.NewLedger || arrived; err != nil {
-			return "", err
-		}
+// release never lets a backup decide what is served: it may have a query that has since been withdrawn.
+func (r Ending) release(wentBack bool) declare.Release {
+	release := r.Release
+	if release.KeepUntil.IsZero() && !release.WithdrawAll {
+		release = install.Unattended(wentBack || r.Reset)
+		release.Withdraw = r.Release.Withdraw
 	}
-	switch {
-	case s.Unfenced || s.Unsealed:
-		return "the backup lacks the schema levada, or has an earlier release's", nil
-	case r.Migrated || r.Whole:
-		return "", nil
-	case r.RowsOnly || s.Emptied:
-		return "only rows were restored", nil
-	case s.Paused && s.NewLedger: // the restore has replaced any earlier pause
-		return "any rows may have been restored, as the backup was made during a pause, or one followed its restore", nil
-	case s.NewLedger:
-		if stayed, err := s.Stayed(ctx, conn); err != nil || len(stayed) > 0 {
-			return "the backup lacks these tables: " + strings.Join(stayed, ", "), err
-		} else if added, err := s.Added(ctx, conn); err != nil || len(added) > 0 {
-			return "these tables were made after the restore, perhaps from another backup: " + strings.Join(added, ", "), err
-		}
-	case len(s.Replaced) > 0:
-		return "these tables were replaced, and the ledger was not: " + strings.Join(s.Replaced, ", "), nil
-	case s.Paused:
-		return "any rows may have been restored during the pause", nil
-	case !s.Moved:
-		return "", nil
-	}
-	if secondHand, err := s.SecondHand(ctx, conn); err != nil || secondHand {
-		return "the backup was made after another restore, and before levada resume", err
-	}
-	unfilled, err := s.Unfilled(ctx, conn)
-	if len(unfilled) == 0 {
-		return "", err
-	}
-	return "the backup may have left out the rows of " + strings.Join(unfilled, ", "), nil
+	return release
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -61,14 +62,13 @@ func TestWritesWaitFromARestoreUntilResume(t *testing.T) {
 		"of one that a mutator wrote":               {harness.ReplaceEvent, true},
 		"by renaming":                               {"alter table item rename to old; create table item (like old including all)", true},
 		"that pauses after a commit":                {"drop publication levada; " + harness.ReplaceItem + "; create index on item (n); commit", true},
-		"of the ledger too":                         {harness.ReplaceAll + harness.ReplaceFence + harness.NoRows, false},
-		"of the ledger, but not of a table's rows":  {harness.ReplaceAll + harness.ReplaceFence, true},
-		"of the ledger, but not of the fence":       {harness.ReplaceAll + harness.NoRows, true},
+		"of the ledger too":                         {harness.ReplaceAll + harness.ReplaceFence, false},
+		"of the ledger, but not of the fence":       {harness.ReplaceAll, true},
 		"of the ledger, but not of every table":     {harness.ReplaceItem + "; " + harness.ReplaceLedger, true},
 		"of only rows, Levada's too":                {"create table saved as table levada.seal; truncate levada.seal, item, event; insert into levada.seal table saved", true},
 		"that gives the ledger its former OID": {
 			"alter table levada.ledger rename to lost; create table levada.ledger (like levada.lost including defaults); drop table report.item; " +
-				harness.ReplaceItem + "; " + harness.ReplaceEvent + "; " + harness.ReplaceRate + harness.ReplaceFence + harness.NoRows +
+				harness.ReplaceItem + "; " + harness.ReplaceEvent + "; " + harness.ReplaceRate + harness.ReplaceFence +
 				"; alter table levada.ledger add primary key (client); select levada.set_arrivals(1)" +
 				"; update levada.seal set place = '1 1', ledger = 'levada.ledger'::regclass", false},
 		"into another database": {"update levada.seal set place = '1 1'", false},
@@ -85,7 +85,14 @@ func TestWritesWaitFromARestoreUntilResume(t *testing.T) {
 				if f.Must(err); !slices.ContainsFunc(needs, func(n pg.Need) bool { return n.Kind == "resume" }) {
 					t.Errorf("the operator is told %v", needs)
 				}
-				f.WantResumed(restore.Ending{}, c.expires)
+				var word restore.Ending
+				if word.Whole = !c.expires && strings.Contains(c.restore, "rename to lost"); word.Whole { // a dump that looks whole
+					_, err := f.Resume(restore.Ending{})
+					if f.WantError(err, restore.ErrWholeOrNot); !f.WritesWait() {
+						t.Fatal("a write was let in")
+					}
+				}
+				f.WantResumed(word, c.expires)
 				f.WantResumed(restore.Ending{}, false)
 				if f.WantNewEpoch(tail.Options{}); len(f.Schema.Lacks) > 0 {
 					t.Errorf("these are not served: %v", f.Schema.Lacks)

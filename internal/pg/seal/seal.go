@@ -4,6 +4,7 @@
 // or tells it from a migration that swaps a table. So the package promises that once one of those objects has been
 // replaced, no write is saved or rejected, and that only Renew accepts the difference. A table that is merely gone holds up
 // only the writes that need it. A restore that replaces nothing looks like the app's own work, so Pause comes first.
+// One of Postgres's files does not show in the catalog at all, so whoever has what it lost says so: see NoteLoss.
 // The seal's tables, and the checks that each write makes, are in upstream's sql/17-seal.sql.
 //
 // All its state is in Postgres. Any goroutine may call it, with a connection of its own.
@@ -31,6 +32,7 @@ type State struct {
 	Emptied   bool // the latter
 	Unfenced  bool // this installation was made or upgraded over a backup, which had no fence
 	Paused    bool // by levada pause
+	Lost      bool // it lacks delivered commits or an earlier skip of ids, and no Accept has followed
 
 	Gone, Replaced []string // of the tables that clients write
 }
@@ -43,7 +45,9 @@ func (s State) Foreign() bool { return s.Partial || s.Unsealed || s.Moved || s.N
 func (s State) Kept() bool { return s.Installed && !s.Moved && !s.NewLedger }
 
 // Stopped reports whether all writes wait.
-func (s State) Stopped() bool { return !s.Installed || s.Foreign() || len(s.Replaced) > 0 || s.Paused }
+func (s State) Stopped() bool {
+	return !s.Installed || s.Foreign() || len(s.Replaced) > 0 || s.Paused || s.Lost
+}
 
 // Broken reports whether any write may have to wait.
 func (s State) Broken() bool { return s.Stopped() || len(s.Gone) > 0 }
@@ -61,6 +65,9 @@ func (s State) Explain() (why, when, command string) {
 	case len(s.Replaced) > 0:
 		return "these synced tables were replaced: " + strings.Join(s.Replaced, ", "),
 			afterRestore + ". If it was a migration that kept every row, add --migrated", resume
+	case s.Lost:
+		return "Postgres has lost commits, as in a restore or a failover, so new rows could get the ids of lost ones",
+			"Keep your app from inserting until then", resume
 	case s.Paused:
 		return "levada pause was run", afterRestore + ". If you have restored nothing, add --whole", resume
 	}
@@ -94,10 +101,11 @@ func Read(ctx context.Context, conn *pgx.Conn) (s State, _ error) {
 		err = conn.QueryRow(ctx, `select one is null, (place <> levada.place()) is true,
 				one is not null and not levada.is_ledger(ledger),
 				(ledger = to_regclass('levada.ledger') and not levada.is_ledger(ledger)) is true, (ledger = 0) is true,
-				(to_jsonb(seal)->'paused' = 'true') is true, gone, replaced
+				(to_jsonb(seal)->'paused' = 'true') is true, (to_jsonb(seal)->'lost' = 'true') is true, gone, replaced
 			from (select array_agg(name order by name) filter (where not replaced) gone,
 					array_agg(name order by name) filter (where replaced) replaced from levada.unsealed()) tables
-			left join levada.seal on true`).Scan(&s.Unsealed, &s.Moved, &s.NewLedger, &s.Emptied, &s.Unfenced, &s.Paused, &s.Gone, &s.Replaced)
+			left join levada.seal on true`).
+			Scan(&s.Unsealed, &s.Moved, &s.NewLedger, &s.Emptied, &s.Unfenced, &s.Paused, &s.Lost, &s.Gone, &s.Replaced)
 	case version >= firstVersion:
 		s.Unsealed = true
 	default:
@@ -159,17 +167,14 @@ func Unpause(ctx context.Context, conn *pgx.Conn) error {
 func Renew(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, `lock levada.ledger in share mode;
 		select levada.lock_vouched();
-		insert into levada.ended (reason) values ('levada resume was run');
 		insert into levada.seal (place, ledger) values (levada.place(), 'levada.ledger'::regclass)
 		on conflict (one) do update set place = excluded.place, ledger = excluded.ledger, paused = false;
-		`+TurnSQL+`;
+		`+EndEpochSQL+`;
 		`+unmarkSQL+`;
 		insert into levada.arrival select true where not exists (table levada.arrival);
 		select levada.set_arrivals(0);
 		update levada.synced set note = note - 'held'
 		where note->'held' = 'true' and (note->'blind' = 'true') is not true;
-		delete from levada.filled where (namespace, relation) in (
-			select namespace, relation from levada.filled_now() where not levada.may_have_rows(id));
 		delete from levada.sealed; delete from levada.sealed_part;
 		insert into levada.sealed select s.*
 		from levada.synced, levada.seal_of(note->'wanted', (levada.table_shape(note->'wanted')->>'oid')::oid) s
@@ -185,6 +190,9 @@ func StartGeneration(ctx context.Context, conn *pgx.Conn) error {
 		update levada.meta set secret = sha256(secret || uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()))`)
 	return err
 }
+
+// EndEpochSQL has every node start again before it runs another write.
+const EndEpochSQL = "insert into levada.ended (reason) values ('levada resume was run'); " + TurnSQL
 
 // TurnSQL tells the nodes that commits may have been lost. The turn is drawn and not counted, since a restore would
 // take a count back to a number that nodes have seen.

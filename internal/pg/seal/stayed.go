@@ -51,13 +51,6 @@ func (s State) SecondHand(ctx context.Context, conn *pgx.Conn) (secondHand bool,
 	return secondHand, err
 }
 
-// Unfilled names the synced tables and partitions that have had rows, and to which the restore of a dump has brought none.
-func (s State) Unfilled(ctx context.Context, conn *pgx.Conn) (names []string, _ error) {
-	err := conn.QueryRow(ctx, `select array(select case when levada.legible(name) then name else '?' end
-		from levada.unfilled($1) name order by 1)`, s.NewLedger).Scan(&names)
-	return names, err
-}
-
 // tableSQL is true of a table c that a dump can have, and nameSQL names it.
 const (
 	tableSQL = `relkind in ('r', 'p') and relpersistence <> 't' and oid >= 16384

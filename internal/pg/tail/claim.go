@@ -28,6 +28,9 @@ type slotClaim struct {
 
 // epoch returns the last epoch if it can go on, and otherwise mints one.
 func (c *slotClaim) epoch(ctx context.Context) (*epochs.Row, error) {
+	if err := seal.NoteLoss(ctx, c.conn, c.options.Delivered); err != nil {
+		return nil, err
+	}
 	reason := "there is none yet"
 	e, err := epochs.Read(ctx, c.db, c.conn)
 	justPromoted := err == nil && e.Timeline != e.NowTimeline
@@ -42,6 +45,9 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochs.Row, error) {
 	}
 	if err == nil {
 		err = checkMayMint(ctx, c.conn)
+	}
+	if err == nil {
+		_, err = c.conn.Exec(ctx, seal.LeaveEpochSQL)
 	}
 	lost := strings.Contains(reason, epochs.ReasonForked)
 	if err == nil && lost { // a machine that is restored with its memory keeps its history

@@ -27,9 +27,8 @@ type decoder struct {
 	oversized func(table, column string)
 	// written has the names of the tables that clients have written, in all the transactions so far.
 	written  map[string]bool
-	filled   []uint32 // the relations whose first change has come, until recordFilled takes them
-	chunks   uint64   // how many of backfills have come
-	replaced bool     // the slot has been; see replacedPrefix
+	chunks   uint64 // how many of backfills have come
+	replaced bool   // the slot has been; see replacedPrefix
 
 	// Of migrations that no event trigger has noted.
 	late    []schema.LateNote // that have yet to be looked at, in order
@@ -55,7 +54,6 @@ type relation struct {
 	*stream.Relation
 	targets []*target
 	mapped  *schema.State // for which the targets were made
-	changed bool          // one of its rows has been
 }
 
 // target is a table of the schema that has a relation's rows.
@@ -175,9 +173,6 @@ func (d *decoder) change(kind byte, w *stream.Reader) error {
 	}
 	if r.Own != "" {
 		return d.ownChange(r.Own, kind)
-	}
-	if !r.changed {
-		r.changed, d.filled = true, append(d.filled, oid)
 	}
 	d.emptied.changed(oid, false)
 	return d.addOps(oid, r, func(t *target) error { return d.makeOp(t, kind, hasOld) })

@@ -34,7 +34,6 @@ type slotReader struct {
 	decoder  *decoder
 	previous uint64 // the last version
 	seen     uint64 // as in Options
-	looked   bool   // at which tables have rows
 	written  int    // how many tables it has put in levada.written
 }
 
@@ -98,7 +97,7 @@ func (r *slotReader) decode(message []byte) error {
 		err = r.recordState(c)
 	}
 	if err == nil && c.version != 0 {
-		err = errors.Join(r.recordWritten(r.decoder.written), r.recordFilled(c))
+		err = r.recordWritten(r.decoder.written)
 	}
 	if err == nil && c.version != 0 {
 		r.previous, err = c.version, r.deliver(c)

@@ -34,6 +34,8 @@ type Options struct {
 	// If Postgres turns out not to have that commit, its history has forked, and the epoch ends.
 	SeenEpoch   string
 	SeenVersion uint64
+	// Delivered is the last such commit whose line is known, in whichever epoch. If Postgres lacks it, writes wait for the operator.
+	Delivered seal.Delivery
 }
 
 func (o Options) seen(epoch string) uint64 {

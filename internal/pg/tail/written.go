@@ -19,20 +19,3 @@ func (r *slotReader) recordWritten(tables map[string]bool) error {
 		slices.Sorted(maps.Keys(tables)))
 	return err
 }
-
-// recordFilled adds to levada.filled. The stream lacks the rows from before it began, and those that a migration brings.
-func (r *slotReader) recordFilled(c commit) error {
-	const sql = "select levada.note_filled($1) from set_config('synchronous_commit', 'local', true)"
-	if !r.looked || c.state != nil {
-		if _, err := r.conn.Exec(r.running, sql, nil); err != nil {
-			return err
-		}
-		r.looked = true
-	}
-	if len(r.decoder.filled) == 0 {
-		return nil
-	}
-	_, err := r.conn.Exec(r.running, sql, r.decoder.filled)
-	r.decoder.filled = nil
-	return err
-}

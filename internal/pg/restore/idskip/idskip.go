@@ -1,14 +1,20 @@
 // Package idskip moves the app's sequences on after a restore, so that a link to a lost row finds no row, rather than a new one.
 //
-// No write's safety rests on this. So it moves a sequence only if the catalog shows that a larger value fits, never uses more
-// than a hundredth of what is left, and never puts one back. It has no state, and any goroutine may call it.
+// It moves a sequence by itself only if the catalog shows that a larger value fits. About any other that a synced key may
+// come from, the operator must say. It never uses a sequence up, and never puts one back. Its state is levada.skips, and
+// any goroutine may call it.
 package idskip
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -20,17 +26,52 @@ const (
 	Most    = 1_000_000_000
 )
 
-// Report says what Skip has done.
+// Margins is the operator's word on how many values to skip. The zero value skips none.
+type Margins struct {
+	Usual int64
+	Named map[string]int64 // by sequence, with or without the schema public
+}
+
+// ParseMargins reads words of the forms N and SEQUENCE=N.
+func ParseMargins(words []string) (Margins, error) {
+	m := Margins{Usual: Default, Named: map[string]int64{}}
+	for _, word := range words {
+		split := strings.LastIndex(word, "=")
+		margin, err := strconv.ParseInt(strings.TrimSpace(word[split+1:]), 10, 64)
+		if err != nil || margin < 0 || margin > Most {
+			return m, fmt.Errorf("--skip-ids takes N or SEQUENCE=N, where N is from 0 to %d", Most)
+		} else if split < 0 {
+			m.Usual = margin
+		} else {
+			m.Named[strings.TrimSpace(word[:split])] = margin
+		}
+	}
+	return m, nil
+}
+
+// Report says what Plan.Skip has done.
 type Report struct {
-	Moved      int // sequences, by the whole margin
+	Moved      int // sequences, by the usual margin
 	Exceptions []Exception
 }
 
-// Exception is a sequence that was moved by less than the margin, or not at all.
+// Exception is a sequence that was moved by another margin, or not at all.
 type Exception struct {
 	Sequence string // as SQL names it
 	Skipped  int64
-	Why      string
+	Why      string // empty if the operator has said so
+}
+
+// Questions is the error that names the sequences about which the operator must say.
+type Questions []Exception
+
+func (q Questions) Error() string {
+	text := "keys of synced tables may come from these sequences, and Levada cannot tell how far they may be moved:"
+	for _, e := range q {
+		text += fmt.Sprintf("\n  %s: %s", e.Sequence, e.Why)
+	}
+	return text + "\nFor each, add --skip-ids SEQUENCE=N. N must exceed the number of values that it has given since the backup, " +
+		"and 0 lets it give them again."
 }
 
 //go:embed sequences.sql
@@ -41,36 +82,81 @@ type sequence struct {
 	Step     int64
 	Furthest int64
 	Obstacle string
+	Keyed    bool // a synced table's key may come from it
+
+	margin int64
+	named  bool // the operator has given its margin
 }
 
-// Skip has each sequence pass over so many values. It needs the schema levada, and a connection that is in no transaction.
-func Skip(ctx context.Context, conn *pgx.Conn, margin int64) (r Report, _ error) {
-	if margin == 0 {
-		return r, nil
+// Plan says how far each sequence is to move. The zero value moves none.
+type Plan struct {
+	usual     int64
+	sequences []sequence
+}
+
+// Plan takes the synced tables' OIDs, and changes nothing. It needs the schema levada. The error may be Questions.
+func (m Margins) Plan(ctx context.Context, conn *pgx.Conn, synced []uint32) (Plan, error) {
+	if m.Usual == 0 && len(m.Named) == 0 {
+		return Plan{}, nil
 	}
-	rows, _ := conn.Query(ctx, sequencesSQL) // the rows have its error
-	sequences, err := pgx.CollectRows(rows, pgx.RowToStructByPos[sequence])
+	rows, _ := conn.Query(ctx, sequencesSQL, synced) // the rows have its error
+	all, err := pgx.CollectRows(rows, pgx.RowToStructByPos[sequence])
 	if err != nil {
-		return r, fmt.Errorf("listing the sequences: %w", err)
+		return Plan{}, fmt.Errorf("listing the sequences: %w", err)
 	}
-	for _, s := range sequences {
-		e := Exception{Sequence: s.Name, Why: s.Obstacle}
-		if e.Why == "" {
-			e.Why = "it has few values left"
-			e.Skipped, err = s.skip(ctx, conn, margin)
-			if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && !conn.IsClosed() { // as when a job has locked it
-				e.Skipped, e.Why = 0, "Postgres says: "+refusal.Message
-			} else if err != nil {
-				return r, fmt.Errorf("moving the sequence %s: %w", s.Name, err)
+	p, unmatched := Plan{usual: m.Usual}, maps.Clone(m.Named)
+	var questions Questions
+	for _, s := range all {
+		s.margin = m.Usual
+		for _, name := range []string{strings.TrimPrefix(s.Name, "public."), s.Name} {
+			if margin, ok := m.Named[name]; ok {
+				s.margin, s.named, s.Obstacle = margin, true, ""
+				delete(unmatched, name)
 			}
 		}
-		if e.Skipped == margin {
+		if s.margin > 0 && s.Keyed && s.Obstacle != "" {
+			questions = append(questions, Exception{Sequence: s.Name, Why: s.Obstacle})
+		} else if s.margin > 0 {
+			p.sequences = append(p.sequences, s)
+		}
+	}
+	if len(unmatched) > 0 {
+		return Plan{}, fmt.Errorf("--skip-ids names what is no sequence: %s", strings.Join(slices.Sorted(maps.Keys(unmatched)), ", "))
+	} else if questions != nil {
+		return Plan{}, questions
+	}
+	return p, nil
+}
+
+// Skip moves each sequence on, from where it is or from where an earlier skip left it, whichever is further. It fails if
+// Postgres refuses that for one that a key may come from. The connection must be in no transaction.
+func (p Plan) Skip(ctx context.Context, conn *pgx.Conn) (r Report, _ error) {
+	var earlier map[string]int64
+	if err := conn.QueryRow(ctx, "select (select reached from levada.skips)").Scan(&earlier); err != nil {
+		return r, err
+	}
+	reached := map[string]int64{}
+	for _, s := range p.sequences {
+		e := Exception{Sequence: s.Name, Why: s.Obstacle}
+		if e.Why == "" {
+			var err error
+			e.Skipped, err = s.skip(ctx, conn, earlier, reached)
+			if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && !conn.IsClosed() && !s.Keyed && !s.named {
+				e.Skipped, e.Why = 0, "Postgres says: "+refusal.Message // as when a job has locked it
+			} else if err != nil {
+				return r, fmt.Errorf("writes still wait, since the sequence %s could not be moved: %w", s.Name, err)
+			}
+		}
+		if e.Skipped < s.margin {
+			e.Why = cmp.Or(e.Why, "it has few values left")
+		}
+		if e.Skipped == p.usual && e.Why == "" {
 			r.Moved++
 		} else {
 			r.Exceptions = append(r.Exceptions, e)
 		}
 	}
-	return r, nil
+	return r, record(ctx, conn, reached)
 }
 
 const (
@@ -80,22 +166,43 @@ const (
 	shortestJump = 100_000
 )
 
-func (s sequence) skip(ctx context.Context, conn *pgx.Conn, margin int64) (values int64, err error) {
+// measureSQL gives how many values a sequence is behind an earlier skip, and how many it can spare after those. It takes
+// the margin, the furthest value, the step, clientIDs, the earlier skip's end, and into how many shares the rest is cut.
+const measureSQL = `select behind, greatest(0, least($1::bigint, div(furthest - last_value - behind * step, step * $6::int)))
+	from %s, cast($3::bigint as numeric) step,
+		cast(case when last_value < $4 then least($2::bigint, $4) else $2 end as numeric) furthest,
+		cast(case when $5::bigint < furthest * sign(step) then greatest(0, div($5 * sign(step) - last_value, step)) else 0 end as numeric) behind`
+
+// skip returns the margin that it could give the sequence. Both maps are as levada.skips.reached, and it adds to the second.
+func (s sequence) skip(ctx context.Context, conn *pgx.Conn, earlier, reached map[string]int64) (margin int64, err error) {
+	var from *int64
+	if value, ok := earlier[s.Name]; ok {
+		from = &value
+	}
+	shares := 100
+	if s.named {
+		shares = 2
+	}
+	var behind, end int64
 	err = pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, "set local lock_timeout = '2s'; set local synchronous_commit = off"); err != nil {
 			return err
 		}
-		err := tx.QueryRow(ctx, `select greatest(0, least($1::bigint, div(
-			case when last_value < $4 then least($2::bigint, $4) else $2 end::numeric - last_value, $3::bigint::numeric * 100))) from `+s.Name,
-			margin, s.Furthest, s.Step, clientIDs).Scan(&values)
-		if err != nil {
+		err := tx.QueryRow(ctx, fmt.Sprintf(measureSQL, s.Name), s.margin, s.Furthest, s.Step, clientIDs, from, shares).Scan(&behind, &margin)
+		if values := behind + margin; err != nil {
 			return err
 		} else if values < shortestJump {
 			_, err = tx.Exec(ctx, "select count(nextval($1::text)) from generate_series(1, $2::bigint)", s.Name, values)
 		} else {
 			_, err = tx.Exec(ctx, "select setval($1::text, nextval($1::text) + $2)", s.Name, (values-1)*s.Step)
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return tx.QueryRow(ctx, "select last_value * sign($1::bigint::numeric) from "+s.Name, s.Step).Scan(&end)
 	})
-	return values, err
+	if err == nil {
+		reached[s.Name] = end
+	}
+	return margin, err
 }

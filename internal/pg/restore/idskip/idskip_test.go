@@ -1,6 +1,7 @@
 package idskip
 
 import (
+	"errors"
 	"math"
 	"strings"
 	"testing"
@@ -15,7 +16,11 @@ func TestMain(m *testing.M) { pgtest.Main(m) }
 func connect(t *testing.T, url string) *pgx.Conn {
 	conn := pgtest.Connect(t, url)
 	exec(t, conn, `set search_path = pg_catalog; create schema if not exists levada; grant usage on schema levada to public;
-		create or replace function levada.legible(text) returns boolean return true`)
+		create or replace function levada.legible(text) returns boolean return true;
+		create table if not exists levada.skips (reached jsonb default '{}', moved bool, heard bool);
+		grant all on levada.skips to public; insert into levada.skips select where not exists (table levada.skips);
+		create or replace function levada.add_skips(jsonb, jsonb) returns void
+			begin atomic update levada.skips set reached = reached || $2; end`)
 	return conn
 }
 
@@ -28,11 +33,24 @@ func exec(t *testing.T, conn *pgx.Conn, sql string) {
 
 func skip(t *testing.T, conn *pgx.Conn, margin int64) Report {
 	t.Helper()
-	r, err := Skip(t.Context(), conn, margin)
+	r, err := skipFor(t, conn, Margins{Usual: margin}, "")
 	if err != nil {
 		t.Fatal(err)
 	}
 	return r
+}
+
+// skipFor takes the name of the synced table, if there is one.
+func skipFor(t *testing.T, conn *pgx.Conn, m Margins, synced string) (Report, error) {
+	var tables []uint32
+	if err := conn.QueryRow(t.Context(), "select array(select oid from pg_class where relname = $1)", synced).Scan(&tables); err != nil {
+		t.Fatal(err)
+	}
+	p, err := m.Plan(t.Context(), conn, tables)
+	if err != nil {
+		return Report{}, err
+	}
+	return p.Skip(t.Context(), conn)
 }
 
 func insert(t *testing.T, conn *pgx.Conn) (id string) {
@@ -42,6 +60,10 @@ func insert(t *testing.T, conn *pgx.Conn) (id string) {
 	}
 	return id
 }
+
+const stampTrigger = `alter table t add updated_at timestamptz, add id_of_author int;
+	create function stamp() returns trigger language plpgsql as 'begin new.updated_at := now(); new.id_of_author := 1; return new; end';
+	create trigger stamp before insert or update on t for each row execute function stamp()`
 
 func TestTheNextInsertWorksWhateverTheSequence(t *testing.T) {
 	const serial, identity = "create table t (id serial primary key); ", "create table t (id int generated always as identity "
@@ -70,6 +92,7 @@ func TestTheNextInsertWorksWhateverTheSequence(t *testing.T) {
 		"in a generated column": {"create table t (id serial, code smallint generated always as (id) stored)", "1", "generated column"},
 		"partitioned by range":  {"create table t (id serial) partition by range (id); create table p partition of t for values from (1) to (9)", "1", "partition"},
 		"seen by a trigger":     {serial + trigger, "1", "trigger"},
+		"beside a trigger":      {serial + stampTrigger, "1000001", ""},
 		"behind a function": {`create sequence s; create function f() returns smallint language plpgsql as 'begin return nextval(''public.s''); end';
 			create table t (id smallint default f())`, "1", "uses are unknown"},
 	} {
@@ -112,5 +135,73 @@ func TestASequenceThatIsLockedOrForbiddenIsNamedAndTheOthersAreMoved(t *testing.
 	}
 	if next := insert(t, conn); r.Moved != 1 || next != "11" {
 		t.Errorf("%d were moved, and the next id is %s", r.Moved, next)
+	}
+}
+
+func TestASequenceThatASyncedKeyMayComeFromIsMovedOrAskedAbout(t *testing.T) {
+	const s, filling = "create sequence s; ", `; create function f() returns trigger language plpgsql as
+		'begin NEW."id" := nextval(''public.s''); return new; end'; create trigger f before insert on t for each row execute function f()`
+	for name, c := range map[string]struct {
+		ddl   string
+		asked bool
+	}{
+		"a computed key":          {s + "create table t (id text primary key default 'INV-' || nextval('s'))", true},
+		"a computed unique value": {s + "create table t (id uuid primary key, number text unique default 'N' || nextval('s'))", true},
+		"a generated key":         {s + "create table t (n int default nextval('s'), id int primary key generated always as (n * 2) stored)", true},
+		"a key from a trigger":    {s + "create table t (id int primary key)" + filling, true},
+		"a key from the app":      {s + "create table t (id bigint primary key)", true},
+		"another table's key": {s + `create table o (id text primary key default 'O' || nextval('s'));
+			create table t (id text primary key references o)`, true},
+		"a key beside a trigger": {"create table t (id serial primary key); " + stampTrigger, false},
+		"a value that is no key": {s + "create table t (id serial primary key, label text default 'L' || nextval('s'))", false},
+		"an unsynced key":        {s + "create table t (id uuid primary key); create table o (id text primary key default 'O' || nextval('s'))", false},
+		"a loose sequence":       {s + "create table t (id serial primary key, token uuid unique)", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			conn := connect(t, pgtest.Database(t, c.ddl))
+			_, err := skipFor(t, conn, Margins{Usual: Default}, "t")
+			if questions, _ := errors.AsType[Questions](err); !c.asked && err == nil {
+				return
+			} else if !c.asked || len(questions) != 1 || questions[0].Sequence != "public.s" {
+				t.Fatalf("it says: %v", err)
+			}
+			for _, margin := range []int64{0, 7} {
+				if _, err := skipFor(t, conn, Margins{Usual: Default, Named: map[string]int64{"s": margin}}, "t"); err != nil {
+					t.Fatal(err)
+				}
+			}
+			var next int
+			if err := conn.QueryRow(t.Context(), "select nextval('public.s')").Scan(&next); err != nil || next != 8 {
+				t.Errorf("the next value is %d (%v)", next, err)
+			}
+		})
+	}
+}
+
+func TestAMarginForNoSequenceAndALockedKeyAreErrors(t *testing.T) {
+	t.Parallel()
+	url := pgtest.Database(t, "create table t (id serial primary key)")
+	conn := connect(t, url)
+	if _, err := skipFor(t, conn, Margins{Named: map[string]int64{"typo": 1}}, "t"); err == nil || !strings.Contains(err.Error(), "typo") {
+		t.Errorf("for an unknown name it says: %v", err)
+	}
+	exec(t, pgtest.Connect(t, url), "begin; alter sequence t_id_seq cache 2")
+	if _, err := skipFor(t, conn, Margins{Usual: 1}, "t"); err == nil || !strings.Contains(err.Error(), "t_id_seq") {
+		t.Errorf("for a locked sequence it says: %v", err)
+	}
+}
+
+func TestASequenceThatHasGoneBackIsMovedFromTheLastSkip(t *testing.T) {
+	for step, next := range map[string]string{"1": "2000001", "-3": "-6000001"} {
+		t.Run(step, func(t *testing.T) {
+			t.Parallel()
+			conn := connect(t, pgtest.Database(t, "create table t (id int generated always as identity (increment "+step+"))"))
+			skip(t, conn, Default)
+			exec(t, conn, "alter table public.t alter id restart; insert into public.t default values")
+			if skip(t, conn, Default); insert(t, conn) != next {
+				t.Errorf("the next id is not %s", next)
+			}
+		})
 	}
 }

@@ -25,6 +25,8 @@ alter table levada.seal drop if exists former, drop if exists moved, drop if exi
 alter table levada.seal add if not exists generation text not null default '0';
 alter table levada.seal add if not exists first boolean not null default true; -- levada resume has started no generation
 alter table levada.seal add if not exists paused boolean not null default false; -- writes wait for levada resume
+alter table levada.seal add if not exists lost boolean not null default false; -- they wait until it has skipped ids; see levada.note_loss
+alter table levada.seal add if not exists resumed_in bigint not null default 0; -- the lifetime of the server in which it last did
 
 create table if not exists levada.sealed (
   name      text primary key,
@@ -91,7 +93,7 @@ end $$;
 create or replace function levada.seal_now(out has_ledger boolean, out in_place boolean, out unbroken boolean, out paused boolean)
 returns setof record language sql stable as $$
   select has_ledger, has_ledger and here, has_ledger and here and (select min(name) from levada.sealed where replaced) is null,
-    paused or xmax <> '0' and currtid2('levada.seal', ctid) <> ctid
+    paused or lost or xmax <> '0' and currtid2('levada.seal', ctid) <> ctid
   from levada.seal, lateral (select split_part(place, ' ', 2) = levada.this_database() as here,
     ledger is not distinct from to_regclass('levada.ledger') and not exists (select from pg_description
       where (objoid, classoid, description) = ('levada.seal'::regclass, 'pg_class'::regclass, 'emptied')) as has_ledger) compared
@@ -254,7 +256,7 @@ begin
   lock levada.ledger in row exclusive mode;
   if not exists (select from levada.seal_now() where unbroken and not paused) then
     perform levada.expect_unbroken();
-    raise lock_not_available using message = 'writes are paused, or were a moment ago; levada resume ends a pause';
+    raise lock_not_available using message = 'writes wait for levada resume, after a pause or a loss of commits, or did a moment ago';
   end if;
 end $$;
 

@@ -1,0 +1,44 @@
+package idskip
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// A restore takes back the earlier skips too, so the next would end on the ids that were given after one of those. The
+// nodes' folders outlive it, and each has a copy of levada.skips.
+
+func record(ctx context.Context, conn *pgx.Conn, reached map[string]int64) error {
+	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		var err error
+		if len(reached) > 0 {
+			_, err = tx.Exec(ctx, "select levada.add_skips(jsonb_build_array(gen_random_uuid()), $1)", reached)
+		}
+		if err == nil {
+			_, err = tx.Exec(ctx, "update levada.skips set moved = $1, heard = false", len(reached) > 0)
+		}
+		return err
+	})
+}
+
+// Recall gives Postgres a node's copy, which is nil if it has none of this database, and returns the next. If the last
+// Plan.Skip did not know all of that, writes wait for another.
+func Recall(ctx context.Context, conn *pgx.Conn, known json.RawMessage) (next json.RawMessage, err error) {
+	err = conn.QueryRow(ctx, "select levada.recall_skips($1)", []byte(known)).Scan(&next)
+	return next, err
+}
+
+// AwaitRecall reports whether a node has given its copy since the last Plan.Skip, or none is needed. A node does so
+// before it follows a new epoch.
+func AwaitRecall(ctx context.Context, conn *pgx.Conn, patience time.Duration) (heard bool, _ error) {
+	const pause = 50 * time.Millisecond
+	for end := time.Now().Add(patience); ; time.Sleep(pause) {
+		err := conn.QueryRow(ctx, "select not exists (select from levada.skips where moved and not heard)").Scan(&heard)
+		if heard || err != nil || !time.Now().Before(end) {
+			return heard, err
+		}
+	}
+}
