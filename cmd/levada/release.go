@@ -97,7 +97,7 @@ func printRelease(c declare.Changes) {
 	for _, k := range c.Dated {
 		fmt.Printf("Older apps may open the former %s until %s. It is kept as %s.\n", k.Name(), k.End(), k.Label)
 	}
-	if c.Withdrawn != nil {
+	if len(c.Withdrawn) > 0 {
 		fmt.Printf("Withdrew %s.\n", strings.Join(c.Withdrawn, ", "))
 	}
 	for _, name := range c.Missed {

@@ -14,7 +14,7 @@ import (
 	"github.com/levada-sync/levada/internal/write"
 )
 
-// nodePatience is how long levada resume waits for a node to say which ids were skipped before.
+// nodePatience is how long levada resume waits for a node to say what a restore has undone.
 const nodePatience = 10 * time.Second
 
 func resumeCommand() *cobra.Command {
@@ -30,7 +30,7 @@ func resumeCommand() *cobra.Command {
 			"tables, rules and queries, moves your sequences on, and has the nodes copy the tables again. If the tables and\n" +
 			"Levada's ledger may be from different moments, every write that clients have queued is held for its user to judge.\n" +
 			"Give it the file that is right for the data as it now is. After a restore, it withdraws every query that the file\n" +
-			"lacks, unless you give --keep-until.\n\n" +
+			"lacks, unless a node knows that it was kept, or you give --keep-until.\n\n" +
 			"It changes nothing until you have said what it cannot know: whether a dump was whole, and how far to move a\n" +
 			"sequence whose larger values might not fit.",
 		Args: cobra.NoArgs,
@@ -81,7 +81,7 @@ func resumeCommand() *cobra.Command {
 func printResumed(done restore.Outcome, r restore.Ending, configFile string, succeeded bool) {
 	printSkipped(done.Skipped, r.SkipIDs.Usual)
 	if done.Unheard {
-		fmt.Println("No node has said whether the restore has undone an earlier levada resume. " +
+		fmt.Println("No node has said which ids were skipped and which queries were kept since the backup. " +
 			"Start one with its folder, and run levada status before your app inserts.")
 	}
 	if done.NewGeneration != "" {

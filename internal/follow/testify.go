@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/pg/restore/idskip"
 	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/internal/sys/checked"
@@ -19,8 +20,8 @@ type skipsNote struct {
 	Skips    json.RawMessage `json:"skips"`
 }
 
-// testify tells Postgres what a restore may have taken from it, and this folder still has: a delivered commit, and the
-// skips of ids. The node runs no write in a new epoch before that. It returns the lifetime of Postgres that has heard it.
+// testify tells Postgres what a restore may have taken from it, and this folder still has: a delivered commit, the
+// skips of ids, and the kept queries. The node runs no write in a new epoch before that. It returns the lifetime of Postgres that has heard it.
 func (f *Follower) testify(ctx context.Context, database string) (history uint64, _ error) {
 	path := f.beside(".skips")
 	text := checked.ReadFile(path)
@@ -32,6 +33,9 @@ func (f *Follower) testify(ctx context.Context, database string) (history uint64
 		err := seal.CheckInstalled(ctx, conn)
 		if err == nil {
 			err = seal.NoteLoss(ctx, conn, seal.Delivery{Epoch: f.copy.Origin().Epoch.ID, Line: f.copy.Line(), Version: f.copy.Version()})
+		}
+		if err == nil {
+			err = install.RecallKept(ctx, conn, f.had(database).Epoch.Schema)
 		}
 		if err == nil {
 			note.Skips, err = idskip.Recall(ctx, conn, note.Skips)

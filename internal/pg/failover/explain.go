@@ -9,6 +9,8 @@ import (
 // State says where the replica stands, after its name.
 func (r Replica) State() string {
 	switch {
+	case r.doubted:
+		return "has not replayed this primary's WAL since a restore, so make it anew if it is from before that"
 	case r.Servers == 0 && r.CatchingUp:
 		return "is catching up"
 	case r.Servers == 0 && !r.Connected:

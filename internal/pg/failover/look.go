@@ -12,6 +12,7 @@ type sender struct {
 	Slot       string // unless that is temporary
 	Kind       senderKind
 	Flushed    uint64
+	Replayed   uint64 // 0 if this role may not see that
 }
 
 // senderKind is what Postgres shows of the other end. It is empty until that has reported anything.
@@ -43,6 +44,10 @@ type sighting struct {
 	Connections []string `json:"connections"` // those still open that are accounted for; nil if Servers covers all now open
 	IdleAt      uint64   `json:"idle_at"`     // where a slot without Servers stands, while nobody uses it; or see seeName
 	Called      string   `json:"called"`      // the application_name of the slot's last user, if one has been seen; or see retried
+
+	// See proof.go.
+	ProvenAfter string `json:"proven_after"` // the last restore after which it has been seen to replay this primary's WAL
+	Replayed    uint64 `json:"replayed"`     // where its replay stood when it was last seen, while that is not the latest restore
 }
 
 // look is all that one query finds.
@@ -55,6 +60,7 @@ type look struct {
 		Servers int
 	}
 	Names        []string // of all connections of replication, logical ones included
+	Restore      string   // names the latest, if there has been one
 	WordsLost    bool     // by a restore, for all that is known
 	Synchronous  string   // synchronous_standby_names
 	Synchronized []string // synchronized_standby_slots
@@ -121,6 +127,11 @@ func (l *look) sightings() map[ID]sighting {
 		if seen[id] = l.seeName(was, senders[id], words[id]); seen[id].Servers == 0 || words.word(id) == Never || l.retried(seen[id]) {
 			delete(seen, id)
 		}
+	}
+	recorded := l.recorded()
+	for id, now := range seen {
+		now.ProvenAfter, now.Replayed = l.prove(recorded[id], senders[id])
+		seen[id] = now
 	}
 	return seen
 }

@@ -28,6 +28,7 @@ type Replica struct {
 	Flushed    uint64 `json:"flushed"`   // how far all have the WAL; 0 if one is away, or this role may not see that
 	Behind     uint64 `json:"behind_bytes"`
 
+	doubted bool   // it may be of a history that a restore has undone
 	atOnce  int    // as in sighting
 	missing bool   // as for Standbys.Missing
 	asked   bool   // for a word that a restore may have lost
@@ -90,7 +91,11 @@ func (l *look) standbys(mayLose bool) *Standbys {
 		r.named, r.heir = synchronous, synchronous && r.Word != Never && r.Servers > 0
 		r.missing = r.heir && r.Present == 0 && !l.isBackOtherwise(id, name)
 		r.Awaited = listed || r.Servers > 0 && (r.Word == MayPromote && !mayLose || r.Word == Unsaid && asks)
+		if r.doubted = l.doubts(seen[id], senders[id]); r.doubted {
+			r.Connected, r.Flushed, r.Behind = false, 0, 0
+		}
 		r.NeedsWord = r.Awaited && !listed && r.Servers > words[id] || asks && r.Word == Unsaid && r.CatchingUp
+		r.Awaited = r.Awaited || r.doubted && r.heir // or Postgres would take its word for a synchronous commit
 		s.List = append(s.List, r)
 	}
 	slices.SortFunc(s.List, func(a, b Replica) int { return cmp.Compare(a.String(), b.String()) })
@@ -183,6 +188,10 @@ func Await(ctx context.Context, conn *pgx.Conn, mayLose bool, position uint64, p
 			return err
 		case time.Since(began) > patience:
 			return errors.New(cmp.Or(s.Obstacle(), s.String()))
+		case slices.ContainsFunc(s.List, func(r Replica) bool { return r.doubted }):
+			if err := giveWorkToReplay(ctx, conn); err != nil {
+				return err
+			}
 		}
 	}
 }

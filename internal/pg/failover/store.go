@@ -22,6 +22,7 @@ const (
 	sendersSQL = `
 		select r.pid || '@' || extract(epoch from pg_postmaster_start_time()) as connection, r.application_name as name,
 			case when not temporary then slot_name end as slot, coalesce(flush_lsn, restart_lsn) - '0/0' as flushed,
+			replay_lsn - '0/0' as replayed,
 			case when r.state = 'startup' then '' -- also after a stream has ended, and given up its slot
 				when replay_lsn is not null then case when r.state = 'catchup' then 'catching up' else 'following' end
 				when write_lsn is not null or r.pid in (select pid from pg_stat_progress_basebackup)
@@ -47,6 +48,7 @@ const (
 
 	lookSQL = factsSQL + ` || jsonb_build_object(
 		'seen', (select jsonb_agg(r) from levada.replica r where follows = ` + primarySQL + `),
+		'restore', (select max(name) from levada.replica_word where home = '' and not slot),
 		'wordsLost', exists (select from levada.replica_word where home <> ` + homeSQL + `),
 		'words', (select jsonb_agg(w) from levada.replica_word w where home = ` + homeSQL + `))`
 )
@@ -118,9 +120,10 @@ func Record(ctx context.Context, conn *pgx.Conn, justPromoted bool) error {
 }
 
 // AskAgain follows a restore, which may have lost the operator's words. From then on, every replica that Postgres's
-// settings do not name needs a word.
+// settings do not name needs a word, and every one must be seen to replay this primary's WAL.
 func AskAgain(ctx context.Context, conn *pgx.Conn) error {
-	_, err := conn.Exec(ctx, "insert into levada.replica_word values ('', true, '', 0) on conflict do nothing")
+	_, err := conn.Exec(ctx, `delete from levada.replica_word where home = '';
+		insert into levada.replica_word values (gen_random_uuid(), false, '', 0)`)
 	return err
 }
 

@@ -74,7 +74,9 @@ func (in *Installation) CloseIfGoneBack(ctx context.Context, database string, ha
 			if err := rememberColumns(ctx, conn, had); err != nil {
 				return err
 			}
-			differs, err = closeDiffering(ctx, &c, conn)
+			if differs, err = closeDiffering(ctx, &c, conn); err == nil {
+				_, err = tx.Exec(ctx, "select levada.keep(levada.unexpired($1))", keptOf(had))
+			}
 		}
 		return err
 	})

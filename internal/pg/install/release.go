@@ -91,8 +91,7 @@ func StoreTables(
 	batch.Queue("select array(select name from levada.want($1, null, $3) name where name <> $2)",
 		tables, row.Ledger().Name, reassign.answers()).
 		QueryRow(func(r pgx.Row) error { return r.Scan(&a.Tables) })
-	batch.Queue(`select levada.renote(name, jsonb_build_object('kept', $1::jsonb), false) from levada.synced
-		where name = $2 and coalesce(note->'kept', '[]') <> $1`, append([]declare.Kept{}, a.Kept...), row.Ledger().Name)
+	batch.Queue("select levada.keep($1)", append([]declare.Kept{}, a.Kept...))
 	batch.Queue(outdateStartsSQL)
 	if err = conn.SendBatch(ctx, &batch).Close(); err == nil {
 		a.Unanswered, err = Unanswered(ctx, conn)

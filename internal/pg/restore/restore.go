@@ -71,11 +71,11 @@ type Ending struct {
 	// Reassign is Apply's.
 	Reassign install.Reassign
 	// Release says what becomes of the declared queries that the file lacks. Unless it has a date, they are withdrawn if
-	// the configuration may have gone back, and are otherwise kept for the usual time.
+	// the configuration may have gone back, until a node says that they were kept. Otherwise they are kept for the usual time.
 	Release declare.Release
 	// SkipIDs says how far the sequences move.
 	SkipIDs idskip.Margins
-	// NodePatience is how long to wait for a node to say which ids were skipped before.
+	// NodePatience is how long to wait for a node to say which ids were skipped before, and which queries were kept.
 	NodePatience time.Duration
 	// StandbyPatience is how long to wait for the awaited standbys.
 	StandbyPatience time.Duration
@@ -89,8 +89,7 @@ type Ending struct {
 type Outcome struct {
 	NewGeneration string // why one was started, or ""
 	Skipped       idskip.Report
-	Unheard       bool // no node has said which ids were skipped before
-	WentBack      bool // the stored configuration may have been a backup's
+	Unheard       bool // no node has said what the restore may have undone
 	install.Applied
 }
 
@@ -112,41 +111,15 @@ func (r Ending) End(ctx context.Context, db *pg.DB) (done Outcome, err error) {
 		if err != nil {
 			return err
 		}
-		done.NewGeneration, done.WentBack, done.Applied = renewed.NewGeneration, renewed.WentBack, renewed.Applied
+		done.NewGeneration, done.Applied = renewed.NewGeneration, renewed.Applied
 		if !r.Migrated {
-			if done.Unheard, err = r.skipPastRecalled(ctx, conn, ids); err != nil {
+			if err := r.hearNodes(ctx, conn, ids, &done); err != nil {
 				return err
 			}
 		}
 		return awaitOperation(ctx, db, conn, r.StandbyPatience)
 	})
 	return done, err
-}
-
-// skipPastRecalled waits for a node, which may know of a skip that the restore has undone. Only a renewed seal lets it say
-// so. The sequences then move again, and so does the epoch, since that is when the nodes take note.
-func (r Ending) skipPastRecalled(ctx context.Context, conn *pgx.Conn, ids idskip.Plan) (unheard bool, _ error) {
-	for {
-		heard, err := idskip.AwaitRecall(ctx, conn, r.NodePatience)
-		if err != nil {
-			return false, err
-		}
-		if s, err := seal.Read(ctx, conn); err != nil || !s.Lost || s.Foreign() || len(s.Replaced) > 0 {
-			return !heard, err
-		}
-		if _, err := ids.Skip(ctx, conn); err != nil {
-			return false, err
-		}
-		err = pgx.BeginFunc(ctx, conn, func(pgx.Tx) error {
-			if _, err := conn.Exec(ctx, seal.EndEpochSQL); err != nil {
-				return err
-			}
-			return seal.Accept(ctx, conn)
-		})
-		if err != nil {
-			return false, err
-		}
-	}
 }
 
 func awaitOperation(ctx context.Context, db *pg.DB, conn *pgx.Conn, patience time.Duration) error {
@@ -244,12 +217,13 @@ func (r Ending) renew(ctx context.Context, db *pg.DB, conn *pgx.Conn, done *Outc
 			return err
 		}
 	}
+	var wentBack bool
 	if !r.Migrated && !r.Reset {
-		if done.WentBack, err = mayHaveGoneBack(ctx, conn, s); err != nil {
+		if wentBack, err = mayHaveGoneBack(ctx, conn, s); err != nil {
 			return err
 		}
 	}
-	if done.Applied, err = install.StoreTables(ctx, conn, db.Wanted, r.release(done.WentBack), r.Reassign); err != nil {
+	if done.Applied, err = r.apply(ctx, db, conn, wentBack); err != nil {
 		return err
 	} else if onlyApplies {
 		return seal.Unpause(ctx, conn)
@@ -260,7 +234,7 @@ func (r Ending) renew(ctx context.Context, db *pg.DB, conn *pgx.Conn, done *Outc
 	if _, err := conn.Exec(ctx, epochs.ChooseTimelineSQL+" where not $1", r.Migrated); err != nil {
 		return err
 	}
-	if !s.Kept() {
+	if !s.Kept() || wentBack {
 		err = failover.AskAgain(ctx, conn)
 	}
 	if err == nil {
@@ -281,12 +255,21 @@ func (r Ending) renew(ctx context.Context, db *pg.DB, conn *pgx.Conn, done *Outc
 	return err
 }
 
-// release never lets a backup decide what is served: it may have a query that has since been withdrawn.
-func (r Ending) release(wentBack bool) declare.Release {
+// apply never lets a backup decide what is served: it may have a query that has since been withdrawn.
+func (r Ending) apply(ctx context.Context, db *pg.DB, conn *pgx.Conn, wentBack bool) (install.Applied, error) {
 	release := r.Release
-	if release.KeepUntil.IsZero() && !release.WithdrawAll {
+	unsaid := release.KeepUntil.IsZero() && !release.WithdrawAll
+	if unsaid {
 		release = install.Unattended(wentBack || r.Reset)
 		release.Withdraw = r.Release.Withdraw
 	}
-	return release
+	since, err := install.AppliedAt(ctx, conn)
+	if err != nil {
+		return install.Applied{}, err
+	}
+	applied, err := install.StoreTables(ctx, conn, db.Wanted, release, r.Reassign)
+	if err == nil && wentBack && unsaid && release.Withdraw == nil {
+		err = install.DoubtKept(ctx, conn, since)
+	}
+	return applied, err
 }

@@ -53,7 +53,11 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochs.Row, error) {
 	if err == nil && lost { // a machine that is restored with its memory keeps its history
 		_, err = c.conn.Exec(ctx, seal.TurnSQL)
 	}
-	if err == nil && (justPromoted || reason == reasonRestarted || reason == epochs.ReasonGoneBack || lost) {
+	var s seal.State
+	if err == nil {
+		s, err = seal.Read(ctx, c.conn)
+	}
+	if err == nil && (s.Lost || justPromoted || reason == reasonRestarted || reason == epochs.ReasonGoneBack || lost) {
 		err = failover.AskAgain(ctx, c.conn)
 	}
 	if err != nil {

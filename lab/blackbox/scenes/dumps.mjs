@@ -50,10 +50,11 @@ await stage({
       if (whole && !audited) await setHistoryAside(c);
       await tellHistory(c, TABLES);
       const [{ kept }] = await c.sql("select max(id) kept from trace");
-      if (flags.plant === "early-resume") await c.command("resume"), await sleep(4000);
+      const word = generation ? [] : ["--whole"];
+      if (flags.plant === "early-resume") await c.command("resume", ...word), await sleep(4000);
       await Promise.all([struck, sleep(2000)]);
       restores.push({ generation, audited, dump, gone, resumed: Date.now() });
-      await c.command("resume");
+      await c.command("resume", ...word);
       s.writers.signal("SIGCONT");
       await s.converge("levada resume");
       if (lacksTable) await c.sql("drop table newer");

@@ -70,7 +70,7 @@ await stage({
       for (const edit of sleepers.map(fallAsleep)) edit.lost = !released || (await c.sql(`select from card where (device, tag) = (${edit.of})`)).length === 0;
       c.writeConfig(config, c.applied);
       record.resumed = Date.now();
-      const { stdout } = await c.command("resume", "--config", config, "--skip-ids", "0");
+      const { stdout } = await c.command("resume", "--config", config, "--skip-ids", "0", ...(record.generation ? [] : ["--whole"]));
       s.writers.signal("SIGCONT");
       const resumed = Date.now();
       await s.within(30000, "convergence", "levada resume", () => s.devices.every((d) => d.asleep || d.closed || (d.news > resumed && d.writes.some((w) => w.t > resumed && w.status))));

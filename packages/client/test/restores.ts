@@ -33,6 +33,7 @@ export async function backUp(rig: Rig, ...ofApp: string[]): Promise<(thenSql?: s
         `SELECT setval(pg_get_serial_sequence('${table}', 'id'), coalesce(max(id), 0) + 1, false) FROM ${table}`,
     );
     await rig.sql([`LOCK ${tables} IN EXCLUSIVE MODE`, ...emptied, ...filled, ...rewound, thenSql].join("; "));
+    await levada(rig, "resume", "--whole", "--skip-ids", "0");
     await rig.caughtUp();
   };
 }

@@ -13,6 +13,8 @@ create table if not exists levada.replica (
   primary key (name, slot)
 );
 alter table levada.replica add if not exists called text not null default '';
+alter table levada.replica add if not exists proven_after text;
+alter table levada.replica add if not exists replayed bigint;
 
 -- What levada standbys was told. A row of another home, even one for no replica, says that words may have been lost.
 create table if not exists levada.replica_word (

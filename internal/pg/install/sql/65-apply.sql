@@ -53,3 +53,33 @@ begin
   return query select unnest(changed) union select levada.settle_table_names(answers) order by 1;
 end $$;
 
+
+-- Stores the queries that are kept for older apps. The time tells which of two nodes knows the later list.
+create or replace function levada.keep(kept jsonb) returns void
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  perform levada.renote(name, jsonb_build_object('kept', kept, 'appliedAt', at, 'appliedIn', levada.place()), false)
+  from levada.synced, levada.applied where name = 'levada.ledger' and coalesce(note->'kept', '[]') <> kept;
+end $$;
+
+-- After a restore, levada resume withdraws all the queries that its file lacks, since the backup's list may be out of date. This row
+-- lets a node put back the list that it last followed, if that is from the backup's time or later, and no other apply has come since.
+create table if not exists levada.kept_in_doubt (
+  one     boolean primary key default true check (one),
+  since   bigint not null, -- as levada.applied.at; it passes each list that is put back
+  resumed bigint not null, -- the time of that command's apply
+  heard   boolean not null default false
+);
+
+create or replace function levada.recall_kept(kept jsonb, applied_at bigint) returns void
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  if exists (select from levada.kept_in_doubt, levada.applied where at = resumed and (not heard or applied_at between since and at - 1)) then
+    perform from levada.meta for no key update; -- as levada.want does
+    update levada.kept_in_doubt set since = applied_at + 1 from levada.applied where at = resumed and applied_at between since and at - 1;
+    if found then
+      perform levada.keep(levada.unexpired(kept));
+    end if;
+    update levada.kept_in_doubt set heard = true;
+  end if;
+end $$;

@@ -3,7 +3,6 @@ package idskip
 import (
 	"context"
 	"encoding/json"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -29,16 +28,4 @@ func record(ctx context.Context, conn *pgx.Conn, reached map[string]int64) error
 func Recall(ctx context.Context, conn *pgx.Conn, known json.RawMessage) (next json.RawMessage, err error) {
 	err = conn.QueryRow(ctx, "select levada.recall_skips($1)", []byte(known)).Scan(&next)
 	return next, err
-}
-
-// AwaitRecall reports whether a node has given its copy since the last Plan.Skip, or none is needed. A node does so
-// before it follows a new epoch.
-func AwaitRecall(ctx context.Context, conn *pgx.Conn, patience time.Duration) (heard bool, _ error) {
-	const pause = 50 * time.Millisecond
-	for end := time.Now().Add(patience); ; time.Sleep(pause) {
-		err := conn.QueryRow(ctx, "select not exists (select from levada.skips where moved and not heard)").Scan(&heard)
-		if heard || err != nil || !time.Now().Before(end) {
-			return heard, err
-		}
-	}
 }
