@@ -61,7 +61,7 @@ func TestBusyWritersLoseNoPendingWriteInARestoreAndAreToldOfTheLostOnes(t *testi
 			}
 			w.restore("DROP FUNCTION witness.see CASCADE")
 			writers.restored.Store(true)
-			w.resume()
+			w.resume(wordOn(c.dump)...)
 			writers.check()
 			latecomer.saveHeld(waiting...)
 			if w.value("SELECT count(*) FROM tally WHERE person = 9 AND n = $1", len(c.steps)-1) != "1" {

@@ -30,7 +30,16 @@ func (w *world) pause() {
 
 func (w *world) resume(flags ...string) {
 	w.Helper()
+	if w.hasCards {
+		flags = append(flags, "--skip-ids=cards=0")
+	}
 	w.must(w.Resume(w.ctx(), flags...))
+}
+
+// resumeSkippingNothing lets writes go on after lost commits, and lets new rows take the lost ones' ids.
+func (w *world) resumeSkippingNothing() {
+	w.Helper()
+	w.resume("--skip-ids=0")
 }
 
 func (w *world) untilResumeIsAskedFor() {

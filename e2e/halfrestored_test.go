@@ -52,7 +52,7 @@ func (c stoppedRestore) wantSavedAfterwards(t *testing.T) {
 	w.untilTried(write)
 	w.must(reader.Close(w.ctx()))
 	<-ended
-	w.resume()
+	w.resume(wordOn(c.dump)...)
 	// Without event triggers, it can be committed between a partition's return and the tailer's next look.
 	if c.triggered || c.read != "bare" || w.value("SELECT count(*) FROM post WHERE id = 2") == "0" {
 		u.saveHeld(write)

@@ -48,6 +48,7 @@ func (w *world) meetRestore(newGeneration bool, backUp func() (restore func())) 
 
 	restore()
 	w.startLevada()
+	w.resumeSkippingNothing()
 	w.expect("SELECT title FROM book WHERE id = 50", "new")
 	for _, d := range []*device{early, reader, writer} {
 		d.comeBack()
@@ -77,7 +78,7 @@ func (w *world) meetRestore(newGeneration bool, backUp func() (restore func())) 
 func TestARestoreOfFilesHoldsJustTheWritesThatSawSomethingLost(t *testing.T) {
 	t.Parallel()
 	for name, then := range map[string]func(*world){
-		"with no more ado":           func(*world) {},
+		"with the node first":        func(*world) {},
 		"with an empty folder":       func(w *world) { w.must(w.Nodes[0].Wipe()) },
 		"then levada resume":         func(w *world) { w.resume() },
 		"then a migration's resume":  func(w *world) { w.resume("--migrated") },
@@ -150,6 +151,7 @@ func TestARestoreOfADumpHoldsTheWritesThatSawSomethingLostOrAllIfItIsPartial(t *
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w, run := startLibrary(t)
+			word := append(wordOn(c.dump), "--skip-ids=0")
 			w.meetRestore(c.dump != "", func() func() {
 				run(`pg_dump -Fc -f dump "$APP" ` + c.dump)
 				return func() {
@@ -158,7 +160,7 @@ func TestARestoreOfADumpHoldsTheWritesThatSawSomethingLostOrAllIfItIsPartial(t *
 					}
 					if w.killLevada(); c.twice { // the app deletes the kept book in between
 						run(c.restore)
-						w.resume()
+						w.resume(word...)
 						w.startLevada()
 						w.exec("DELETE FROM book")
 						w.device(4).Close()
@@ -166,7 +168,7 @@ func TestARestoreOfADumpHoldsTheWritesThatSawSomethingLostOrAllIfItIsPartial(t *
 					}
 					run(c.restore)
 					w.exec(newBooks)
-					if w.resume(); c.emptyFolder {
+					if w.resume(word...); c.emptyFolder {
 						w.must(w.Nodes[0].Wipe())
 					}
 				}
@@ -213,7 +215,9 @@ func TestGoingBackToTheOldPrimaryHoldsJustTheWritesThatSawTheOtherSide(t *testin
 				w.killLevada()
 				w.Postgres.Shutdown()
 				use(standby)
-				w.startLevada()
+				if w.startLevada(); !awaited {
+					w.resumeSkippingNothing()
+				}
 				return func() {
 					w.killLevada()
 					standby.Kill()
@@ -266,6 +270,7 @@ func TestAWriteIsHeldHoweverItNamesALostRow(t *testing.T) {
 		(SELECT json_agg(t) FROM bill t), (SELECT json_agg(t) FROM offer t), (SELECT json_agg(t) FROM note t))`
 	before := w.value(everything)
 	w.startLevada()
+	w.resumeSkippingNothing()
 	d.setOffline(false)
 	for how, write := range queued {
 		if err := write.Wait(w.ctx()); !isHeld(err) {
@@ -290,6 +295,7 @@ func TestAWriteToARowThatWasNotYetDeliveredAtTheBackupIsHeldAndCanBeRetried(t *t
 	restore()
 	w.exec("UPDATE book SET title = title")
 	w.startLevada()
+	w.resumeSkippingNothing()
 	d.comeBack()
 	d.keeps("h")
 	w.must(d.retry())
@@ -314,13 +320,14 @@ func TestATemporaryIDOutlivesEachRestoreThatItsRowDoes(t *testing.T) {
 					continue
 				}
 				run(fmt.Sprintf(`pg_dump -Fc -f dump%d "$APP"`, i))
-				restores = append(restores, func() { run(fmt.Sprint(inPlace, i)); w.resume("--skip-ids=0") })
+				restores = append(restores, func() { run(fmt.Sprint(inPlace, i)); w.resume("--whole", "--skip-ids=0") })
 			}
 			for _, restore := range []func(){restores[1], restores[0]} { // the second loses no write of the client's new id
 				d.leave()
 				w.killLevada()
 				restore()
 				w.exec(newBooks)
+				w.resumeSkippingNothing()
 				w.startLevada()
 				d.comeBack()
 			}
@@ -354,6 +361,7 @@ func TestATemporaryIDIsGoodAgainOnceTheRestoreThatLostItsRowIsUndone(t *testing.
 		d.leave()
 		w.killLevada()
 		putBack()
+		w.resumeSkippingNothing()
 		w.startLevada()
 		d.comeBack()
 		d.sync()
@@ -415,7 +423,7 @@ func TestAnEarlierReleasesClientIsToldToUpgradeAfterARestore(t *testing.T) {
 	w.killLevada()
 	run(inPlace)
 	w.exec(newBooks)
-	w.resume()
+	w.resume("--whole", "--skip-ids=0")
 	w.startLevada()
 	s = w.dial()
 	s.send(hello(1, fmt.Sprintf(`, "holds": false, "client": %q, "position": %s`, welcome.Client, position)))
@@ -431,7 +439,7 @@ func TestAHeldWriteCanBeRetriedAfterASecondRestore(t *testing.T) {
 	w, _ := startLibrary(t)
 	w.exec(keptBook)
 	putBack := w.snapshotDisks()
-	restore := func() { w.killLevada(); putBack(); w.startLevada() }
+	restore := func() { w.killLevada(); putBack(); w.resumeSkippingNothing(); w.startLevada() }
 	w.exec(lostBooks)
 	d := w.device(1)
 	d.leave()

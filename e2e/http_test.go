@@ -490,7 +490,7 @@ func TestAKeyIsLostWithItsWriteAndAPositionGuardsAgainstALostID(t *testing.T) {
 			w.pause()
 			run(inPlace)
 			w.exec("INSERT INTO book (title) VALUES ('new')")
-			w.resume()
+			w.resume(wordOn(only)...)
 			settle := func(path, key, body string) (r reply) {
 				w.until("the write is settled", func() bool { r = c.post(path, key, body); return r.status < 500 })
 				return r

@@ -37,6 +37,7 @@ func (w *world) loseBooks() *device {
 	w.killLevada()
 	restore()
 	w.exec(newBooks)
+	w.resumeSkippingNothing()
 	w.startLevada()
 	return d
 }
@@ -163,6 +164,7 @@ func TestARetryThatASecondRestoreOvertakesIsHeldAgain(t *testing.T) {
 	w.must(err)
 	w.killLevada()
 	restore()
+	w.resumeSkippingNothing()
 	w.startLevada()
 	d.comeBack()
 	d.keeps("h")

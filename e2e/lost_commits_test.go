@@ -9,6 +9,7 @@ import (
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/internal/dev/localpg"
 )
 
 // insertLine has a user insert a line under an id of Postgres's.
@@ -31,8 +32,8 @@ func TestAnInsertBetweenARestoreOfFilesAndResumeTakesNoLostID(t *testing.T) {
 	u.agree(lines, "TABLE line")
 	write := u.insertLine()
 	w.untilTried(write)
-	w.levada("status", "--admin", w.Nodes[0].Admin).want(1, "has lost commits", "levada resume")
-	w.until("the log names the command", func() bool { return strings.Contains(w.Nodes[0].Output(), "has lost commits, as in") })
+	w.levada("status", "--admin", w.Nodes[0].Admin).want(1, "may have lost commits", "levada resume")
+	w.until("the log names the command", func() bool { return strings.Contains(w.Nodes[0].Output(), "so new rows could get the ids") })
 	w.levada("resume", "--migrated", "--upstream", w.Upstream).want(1, "leave out --migrated")
 	w.resume()
 	w.must(write.Wait(w.ctx()))
@@ -100,4 +101,21 @@ func (w *world) restoreSomehow(random *rand.Rand, restore func()) (needsResume b
 		w.restart(node)
 	}
 	return stopped || !early
+}
+
+func TestWritesWaitAfterABaseBackupThatNoNodeHasOutlived(t *testing.T) {
+	t.Parallel()
+	bin := postgresWithPgDump(t)
+	w := start(t, serialLines, devcluster.Options{Postgres: localpg.Options{Bin: bin}})
+	w.untilMarked()
+	restore := w.backUpWhileRunning(bin)
+	w.wipeLevada()
+	restore()
+	w.startLevada()
+	u := w.connect(1, client.Options{})
+	u.complete(`{"from": "line"}`, nil)
+	write := u.insertLine()
+	w.untilTried(write)
+	w.resume()
+	w.must(write.Wait(w.ctx()))
 }

@@ -97,6 +97,7 @@ func TestANodeThatWasCutOffAcrossARestoreAppliesNoWriteAgain(t *testing.T) {
 	_ = lock.Rollback(w.ctx())
 	rewind()
 	restart()
+	w.resumeSkippingNothing()
 	w.must(second.Wait(w.ctx()))
 	u.untilVisible()
 	const applied = "SELECT count(*) FROM audit"

@@ -19,6 +19,14 @@ const (
 	freeSlots = `psql "$SERVER" -c 'SELECT pg_terminate_backend(active_pid, 1000) FROM pg_replication_slots' && `
 )
 
+// wordOn returns the flag that levada resume needs after a dump that was made with some options.
+func wordOn(options string) []string {
+	if options == "" {
+		return []string{"--whole"}
+	}
+	return nil
+}
+
 // postgresWithPgDump returns the usual binaries, unless those are only the server's.
 func postgresWithPgDump(t *testing.T) string {
 	bin, _ := localpg.FindBinaries()
@@ -68,7 +76,7 @@ func TestPostgresOwnProgramsRestoreUnderARunningNode(t *testing.T) {
 			waiting := u.write(client.Upsert("tally", client.Values{"person": 1, "n": 3}))
 			w.untilResumeIsAskedFor()
 			w.untilTried(waiting)
-			w.resume()
+			w.resume(wordOn(c.dump)...)
 			u.saveHeld(waiting)
 			w.exec("INSERT INTO note (team, body) VALUES (1, 'new')")
 			u.agree(notes, notesOfTeam, 1)

@@ -105,6 +105,8 @@ func TestForkedHistoryStartsANewEpoch(t *testing.T) {
 	pending := u.write(client.Insert("note", note(1003, 1, "pending")))
 	rewind()
 	restart()
+	w.untilResumeIsAskedFor()
+	w.resume()
 	u.saveByRetry(pending)
 	u.agree(notes, notesOfTeam, 1)
 	got := w.value("SELECT string_agg(body, ' ' ORDER BY id) FROM note WHERE id > 1000")

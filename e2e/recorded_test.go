@@ -138,6 +138,9 @@ func (w *world) restoreUnderLoad(rng *rand.Rand, log *forumLog, writesStopped *s
 		w.must(p.Start())
 	}
 	w.must(w.WaitReady(w.ctx()))
+	if len(restored) < len(w.Processes()) { // or nothing is left that knows of the loss
+		w.resumeSkippingNothing()
+	}
 }
 
 // recorder is a client that keeps every state that it shows.

@@ -220,6 +220,7 @@ func TestAQueuedWriteIsHeldAfterRestoredFilesThatHaveRunUnseen(t *testing.T) {
 			w.exec(addLine)
 			beforeTheNode(w)
 			w.restart(w.Nodes[0])
+			w.resumeSkippingNothing()
 			early.wantOutcome("saved")
 			late.wantOutcome("held")
 		})

@@ -192,6 +192,8 @@ func TestAWriteMayNameAColumnThatWasAddedAfterAFailoverLostCommits(t *testing.T)
 	write := u.write(client.Update("note", client.Values{"id": 1, "pinned": true}))
 	w.until("the node has asked Postgres how far it is", func() bool { return w.stat("write_round_trips") > 0 })
 	w.restart(w.Tailers[0])
+	w.untilResumeIsAskedFor()
+	w.resume()
 	u.saveHeld(write)
 	u.agree(notes, notesOfTeam, 1)
 }

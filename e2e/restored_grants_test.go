@@ -21,7 +21,7 @@ func TestResumeMendsTheGrantsThatAMissingRoleHasLost(t *testing.T) {
 	run(`pg_dump -Fc -f dump "$APP"`)
 	run(freeSlots + afresh + `psql "$SERVER" -c 'DROP ROLE IF EXISTS absent'`)
 	run(`pg_restore -d "$APP" dump || true`)
-	w.resume()
+	w.resume("--whole")
 	for _, right := range strings.Split(`has_schema_privilege('backend', 'levada', 'usage')
 		has_schema_privilege('pg_database_owner', 'levada', 'usage')
 		has_table_privilege('pg_database_owner', 'levada.ledger', 'select')

@@ -16,7 +16,7 @@ func TestARestoreWithoutGrantsOpensNoneOfLevadasFunctions(t *testing.T) {
 	run(dumpWith)
 	w.pause()
 	run(inPlace + " --no-acl")
-	w.resume()
+	w.resume("--whole")
 	const added = "SELECT string_agg(name, ' ') FROM unnest((" + public + ")) name WHERE name <> ALL ($1::text::text[])"
 	if opened := w.value(added, before); opened != "" {
 		t.Errorf("every role may now run %s", opened)

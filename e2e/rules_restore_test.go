@@ -57,6 +57,7 @@ func TestARestoreBringsBackNoRuleThatWasTightenedSince(t *testing.T) {
 				return
 			}
 			u.refused(notes, protocol.Migrating, goneBack)
+			w.exec("UPDATE levada.seal SET lost = false; UPDATE levada.past SET resumed = true") // levada resume would open the table too
 			u.save(client.Upsert("tally", client.Values{"person": 1, "n": 1}))
 			u.agree(u.open(myTally, nil), "SELECT * FROM tally WHERE person = 1")
 			waiting := u.write(client.Insert("note", note(1001, 1, "it waits")))

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"errors"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -36,10 +35,7 @@ func TestATableThatADumpMakesEarlyIsNotTakenForOneThatItLacks(t *testing.T) {
 		CREATE FUNCTION api.list(lines) RETURNS SETOF report LANGUAGE sql AS 'TABLE public.report'`)
 	run(`pg_dump -Fc -f dump "$APP"`)
 	run(inPlace)
-	said := w.levada("resume", "--upstream", w.Upstream)
-	if said.want(0); strings.Contains(said.text, "is held") {
-		t.Error(said.text)
-	}
+	w.levada("resume", "--upstream", w.Upstream).want(1, "Add --whole") // it has found nothing that is lacking
 }
 
 func TestAWriteToATableThatTheDumpLacksIsNotAppliedAgain(t *testing.T) {

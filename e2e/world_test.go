@@ -89,6 +89,8 @@ type world struct {
 	*testing.T
 	*devcluster.Cluster
 	db *pgxpool.Pool
+
+	hasCards bool // the sequence of lending, about which levada resume asks
 }
 
 func start(t *testing.T, a app, options devcluster.Options) *world {
@@ -105,7 +107,7 @@ func start(t *testing.T, a app, options devcluster.Options) *world {
 		_, err = conn.Exec(ctx, a.ddl)
 		return err
 	}
-	w := &world{T: t, Cluster: clustertest.Start(t, options)}
+	w := &world{T: t, Cluster: clustertest.Start(t, options), hasCards: strings.Contains(a.ddl, "SEQUENCE cards")}
 	var err error
 	w.db, err = pgxpool.New(t.Context(), w.Upstream+"&target_session_attrs=primary")
 	w.must(err)

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/levada-sync/levada/internal/changelog"
@@ -99,7 +100,7 @@ func (u *unheardLines) reachOthers(l look, own string, heard time.Time) (found b
 		before, seen := u.last.fences[line]
 		if seen {
 			since[line] = u.since[line]
-		} else if line != own { // which was there before the silence
+		} else if !strings.HasPrefix(own+".", line+".") { // which was there before the silence
 			since[line] = l.answered
 		}
 		unheardFor := min(u.last.asked.Sub(since[line]), u.last.asked.Sub(heard))

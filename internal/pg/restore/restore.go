@@ -142,7 +142,7 @@ func (r Ending) prepare(ctx context.Context, db *pg.DB, conn *pgx.Conn, found se
 	case r.Migrated && (found.NewLedger || !found.Installed):
 		return ids, errors.New("the ledger was replaced or is missing, which no migration does: leave out --migrated")
 	case r.Migrated && found.Lost:
-		return ids, errors.New("the database has lost commits, which no migration does: leave out --migrated")
+		return ids, errors.New("the database may have lost commits, which no migration does: leave out --migrated")
 	}
 	wanted := db
 	if blind, err := install.IsBlind(ctx, conn, found); err != nil {

@@ -23,6 +23,9 @@ func NoteLoss(ctx context.Context, conn *pgx.Conn, d Delivery) error {
 	return err
 }
 
+// SuspectLossSQL is NoteLoss for a Postgres that looks restored, when nobody knows what was delivered.
+const SuspectLossSQL = "update levada.seal set lost = true"
+
 // LeaveEpochSQL comes before the present epoch is replaced.
 const LeaveEpochSQL = "insert into levada.past select id from levada.epoch where id is not null on conflict do nothing"
 

@@ -66,7 +66,7 @@ func (s State) Explain() (why, when, command string) {
 		return "these synced tables were replaced: " + strings.Join(s.Replaced, ", "),
 			afterRestore + ". If it was a migration that kept every row, add --migrated", resume
 	case s.Lost:
-		return "Postgres has lost commits, as in a restore or a failover, so new rows could get the ids of lost ones",
+		return "a restore or a failover may have lost commits, so new rows could get the ids of lost ones",
 			"Keep your app from inserting until then", resume
 	case s.Paused:
 		return "levada pause was run", afterRestore + ". If you have restored nothing, add --whole", resume

@@ -47,18 +47,7 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochs.Row, error) {
 		err = checkMayMint(ctx, c.conn)
 	}
 	if err == nil {
-		_, err = c.conn.Exec(ctx, seal.LeaveEpochSQL)
-	}
-	lost := strings.Contains(reason, epochs.ReasonForked)
-	if err == nil && lost { // a machine that is restored with its memory keeps its history
-		_, err = c.conn.Exec(ctx, seal.TurnSQL)
-	}
-	var s seal.State
-	if err == nil {
-		s, err = seal.Read(ctx, c.conn)
-	}
-	if err == nil && (s.Lost || justPromoted || reason == reasonRestarted || reason == epochs.ReasonGoneBack || lost) {
-		err = failover.AskAgain(ctx, c.conn)
+		err = c.leave(ctx, e, reason, justPromoted)
 	}
 	if err != nil {
 		return nil, err
@@ -80,6 +69,30 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochs.Row, error) {
 		return nil, err
 	}
 	return epochs.Check(ctx, c.db, c.conn, id)
+}
+
+// leave notes what the end of the last epoch, if there is one, may have cost.
+func (c *slotClaim) leave(ctx context.Context, e *epochs.Row, reason string, justPromoted bool) error {
+	forked, steps := strings.Contains(reason, epochs.ReasonForked), seal.LeaveEpochSQL
+	if forked { // a machine that is restored with its memory keeps its history
+		steps += "; " + seal.TurnSQL
+	}
+	slot, err := epochs.ReadSlot(ctx, c.conn, pg.SlotNameSQL)
+	if err != nil {
+		return err
+	}
+	// These are how a base backup and a recovery to a point in time look. Only a delivery could show that nothing was lost.
+	if c.options.Delivered.Line == "" && (reason == reasonRestarted && slot.Name == "" || reason == reasonUnawaited && !e.Awaited) {
+		steps += "; " + seal.SuspectLossSQL
+	}
+	if _, err := c.conn.Exec(ctx, steps); err != nil {
+		return err
+	}
+	s, err := seal.Read(ctx, c.conn)
+	if err == nil && (s.Lost || forked || justPromoted || reason == reasonRestarted || reason == epochs.ReasonGoneBack) {
+		err = failover.AskAgain(ctx, c.conn)
+	}
+	return err
 }
 
 // whyOver returns "" once the epoch has a slot that can be streamed.

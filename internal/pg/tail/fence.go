@@ -42,6 +42,7 @@ type fence struct {
 	generation string
 	ledger     uint64 // as seal.LedgerSQL
 	line       line
+	quiet      quiet
 	began      time.Time // of the last fence
 
 	mu      sync.Mutex
@@ -167,7 +168,7 @@ func (f *fence) advance(ctx context.Context) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	close(f.passed.next)
-	f.passed, f.waiting = passage{f.line.name, f.line.upto, make(chan struct{})}, f.waiting[made.passed:]
+	f.passed, f.waiting = passage{f.quiet.name(f.line), f.line.upto, make(chan struct{})}, f.waiting[made.passed:]
 	return nil
 }
 
@@ -207,6 +208,7 @@ func (f *fence) commit(ctx context.Context, commits []decodedCommit) (made madeF
 	}
 	if made.passed > 0 {
 		f.line, f.line.upto = l, commits[made.passed-1].version
+		f.quiet.pass(l, commits[:made.passed])
 	}
 	// A commit also returns when a cluster manager gives up on the standby, and empties the setting.
 	made.safe = !before.AwaitsByPosition() && before.Synchronous == synchronous

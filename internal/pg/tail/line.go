@@ -2,6 +2,8 @@ package tail
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/levada-sync/levada/internal/pg"
@@ -40,4 +42,32 @@ func (l line) carries(changes bool, now time.Time) bool {
 // isYoung takes a line's age by both clocks, since a restored machine has its monotonic one back and may set only the other.
 func isYoung(monotonic, wall time.Duration) bool {
 	return monotonic < lineAge && (wall-monotonic).Abs() < clockStep
+}
+
+// quiet follows a Tail's last change of rows. A device that connects later has a later version, and yet has seen nothing
+// more. So while only heartbeats come, the name that a line goes by also has that change: see levada.has_changes.
+type quiet struct {
+	change string // as it follows a line's name. Before the first change it is the first commit, since the Tail knows no earlier.
+	fences int    // since then
+}
+
+// quietFences spares a busy app's sockets two messages for each heartbeat, since they are told each name.
+const quietFences = 2
+
+// pass takes the commits that one fence has let pass.
+func (q *quiet) pass(l line, commits []decodedCommit) {
+	q.fences++
+	for i, c := range slices.Backward(commits) {
+		if c.changes || i == 0 && q.change == "" {
+			q.change, q.fences = fmt.Sprintf("%s.%x", l.name[strings.LastIndex(l.name, "."):], c.version), 0
+			return
+		}
+	}
+}
+
+func (q *quiet) name(l line) string {
+	if q.fences < quietFences {
+		return l.name
+	}
+	return l.name + q.change
 }

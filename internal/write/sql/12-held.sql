@@ -13,6 +13,9 @@ BEGIN
   FOR i IN 0..coalesce(jsonb_array_length(premise->'bases'), 0) - 1 LOOP
     line := premise->'bases'->i->>'line';
     CONTINUE WHEN levada.has(line, (premise->'bases'->i->'version')::bigint);
+    IF line LIKE '%.%.%.%' THEN
+      CONTINUE WHEN levada.has_changes(line);
+    END IF;
     IF levada.generation_of(line) IS DISTINCT FROM (SELECT generation FROM levada.seal) THEN
       RETURN 'foreign';
     END IF;

@@ -5,7 +5,7 @@
 -- it. That ends an epoch, so a backup in which it is resumed has all of its commits that matter.
 create table if not exists levada.past (epoch text primary key, resumed boolean not null default false);
 
--- Takes the last commit that somebody has delivered or been given, and stops all writes if this database lacks it. A copy can be
+-- Takes the last commit that somebody has delivered or been given, and stops all writes if this database lacks a change up to it. A copy can be
 -- older than any number of restores, so a loss counts only until it has been resumed.
 --
 -- A backup from before the epoch began has never heard of it. But files are restored only across a restart, so a levada resume in this
@@ -13,7 +13,7 @@ create table if not exists levada.past (epoch text primary key, resumed boolean 
 create or replace function levada.note_loss(of_epoch text, line text, version bigint, lifetime bigint) returns void
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
-  if line not like '%.%.%' or levada.has(line, version) or not levada.in_place()
+  if line not like '%.%.%' or levada.has(line, version) or levada.has_changes(line) or not levada.in_place()
     or exists (select from levada.past where epoch = of_epoch and resumed)
   then
     return;

@@ -14,9 +14,21 @@ language plpgsql stable set enable_sort = off set jit = off as $$
 begin
   if of_line like '%.%.%' then -- the latest row comes first, so dead rows behind an old snapshot cost nothing
     return (select upto >= version and levada.generation_of(of_line) = (select generation from levada.seal)
-      from levada.fence where line = of_line order by upto desc limit 1) is true;
+      from levada.fence where line = array_to_string((string_to_array(of_line, '.'))[:3], '.') order by upto desc limit 1) is true;
   end if;
   return exists (select from levada.seal where generation = levada.generation_of(of_line)) and levada.had(of_line, version);
+end $$;
+
+-- While only heartbeats come, a line's name goes on with ".RANDOM.VERSION", in which the version is hexadecimal. That is the last
+-- change, and the line that delivered it. Whoever has been given this name has seen nothing that a database with that change lacks.
+create or replace function levada.has_changes(of_line text) returns boolean language plpgsql stable as $$
+declare
+  part constant text[] := string_to_array(of_line, '.');
+begin
+  if (part[5] ~ '^[0-9a-f]{1,15}$') is not true then
+    return false;
+  end if;
+  return levada.has(concat_ws('.', part[1], part[2], part[4]), ('x' || lpad(part[5], 16, '0'))::bit(64)::bigint);
 end $$;
 
 create or replace function levada.start_generation() returns void language sql set search_path = pg_catalog, pg_temp as $$
