@@ -112,9 +112,12 @@ func (u *user) runSQL(sql string, arg any) *client.Write {
 }
 
 // backUpWhileRunning is snapshotDisks for Postgres alone, whose run goes on.
-func (w *world) backUpWhileRunning(bin string) (restore func()) {
+func (w *world) backUpWhileRunning(bin string, edits ...func(backup string)) (restore func()) {
 	saved, data := filepath.Join(w.TempDir(), "saved"), w.Postgres.DataDir()
 	w.mustRunPrograms(bin)(`pg_basebackup -d "$SERVER" -c fast --no-sync -D ` + saved)
+	for _, edit := range edits {
+		edit(saved)
+	}
 	info, err := os.Stat(data)
 	w.must(err)
 	owner := info.Sys().(*syscall.Stat_t)

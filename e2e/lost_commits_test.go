@@ -105,17 +105,28 @@ func (w *world) restoreSomehow(random *rand.Rand, restore func()) (needsResume b
 
 func TestWritesWaitAfterABaseBackupThatNoNodeHasOutlived(t *testing.T) {
 	t.Parallel()
-	bin := postgresWithPgDump(t)
-	w := start(t, serialLines, devcluster.Options{Postgres: localpg.Options{Bin: bin}})
-	w.untilMarked()
-	restore := w.backUpWhileRunning(bin)
-	w.wipeLevada()
-	restore()
-	w.startLevada()
-	u := w.connect(1, client.Options{})
-	u.complete(`{"from": "line"}`, nil)
-	write := u.insertLine()
-	w.untilTried(write)
-	w.resume()
-	w.must(write.Wait(w.ctx()))
+	for name, toAPoint := range map[string]bool{"as it is": false, "to a point in time": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bin := postgresWithPgDump(t)
+			w := start(t, serialLines, devcluster.Options{Postgres: localpg.Options{Bin: bin}})
+			w.untilMarked()
+			restore := w.backUpWhileRunning(bin, func(backup string) {
+				if toAPoint {
+					const settings = "restore_command = 'false'\nrecovery_target = immediate\nrecovery_target_action = promote\n"
+					w.must(os.WriteFile(backup+"/postgresql.auto.conf", []byte(settings), 0o600))
+					w.must(os.WriteFile(backup+"/recovery.signal", nil, 0o600))
+				}
+			})
+			w.wipeLevada()
+			restore()
+			w.startLevada()
+			u := w.connect(1, client.Options{})
+			u.complete(`{"from": "line"}`, nil)
+			write := u.insertLine()
+			w.untilTried(write)
+			w.resume()
+			w.must(write.Wait(w.ctx()))
+		})
+	}
 }

@@ -901,7 +901,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [2022](2022-a-mutator-that-may-cover-a-ban-runs-again.md) A mutator that may cover a ban runs again
 - [2040](2040-the-operator-says-when-a-restore-begins.md) The operator says when a restore begins
 - [2041](2041-resume-skips-ids.md) Resume skips ids, where a larger one is known to fit
-- [2042](2042-a-dump-that-omits-rows.md) A dump that omits a table's rows
+- [2042](2042-a-dump-that-omits-rows.md) A dump that omits a table's rows (replaced)
 - [2060](2060-the-go-client-keeps-what-postgres-holds.md) A real id carries its basis, and only Postgres settles a write
 - [2061](2061-a-go-string-is-no-json.md) A Go string is rejected for a JSON column
 - [2070](2070-one-list-of-kept-writes-for-all-tabs.md) One list of kept writes for all tabs
@@ -1026,3 +1026,5 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3380](3380-one-index-for-all-time-zones.md) One index for all time zones
 - [3381](3381-a-slice-ends-by-the-clock.md) A slice ends by the clock
 - [3400](3400-a-transport-is-judged-by-its-messages.md) A transport is judged by its messages
+- [3300](3300-writes-wait-after-lost-commits.md) Writes wait after lost commits
+- [3301](3301-resume-asks-what-it-cannot-know.md) Resume asks what it cannot know

@@ -16,6 +16,7 @@ import (
 
 // skipsNote is the file beside the copy that remembers how far levada resume has moved a database's sequences.
 type skipsNote struct {
+	Format   int             `json:"format"`
 	Database string          `json:"database"`
 	Skips    json.RawMessage `json:"skips"`
 }
@@ -27,7 +28,7 @@ func (f *Follower) testify(ctx context.Context, database string) (history uint64
 	text := checked.ReadFile(path)
 	var note skipsNote
 	if json.Unmarshal(text, &note) != nil || note.Database != database {
-		note = skipsNote{Database: database}
+		note = skipsNote{Format: 1, Database: database}
 	}
 	err := pg.WithConn(ctx, f.config.Upstream, func(conn *pgx.Conn) error {
 		err := seal.CheckInstalled(ctx, conn)

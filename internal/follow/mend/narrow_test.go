@@ -187,6 +187,26 @@ func TestATableIsScannedWhereTheWALLeavesADoubt(t *testing.T) {
 	}
 }
 
+// Postgres gives such a number once its OIDs have wrapped around. Here it is given by hand.
+func TestARepairTellsTwoTablesApartWhoseFilesHaveOneNumber(t *testing.T) {
+	t.Parallel()
+	url := pgtest.Server(t, localpg.Options{Settings: map[string]string{"allow_in_place_tablespaces": "on"}}).URL("postgres")
+	pgtest.Exec(t, url, "create tablespace other location ''")
+	r := newRigAt(t, url, `create table d (id int primary key, n int); create table e (n int, id int primary key) tablespace other;
+		do $$ declare number constant oid := pg_relation_filenode('d'); path constant text := pg_relation_filepath('e');
+		begin
+			execute format('copy (select where false) to program %L', 'cp ' || path || ' ' || regexp_replace(path, '[0-9]+$', number::text));
+			update pg_class set relfilenode = number where oid = 'e'::regclass;
+		end $$;
+		insert into d select i, -i from generate_series(1, 9) i; insert into e select -i, i from generate_series(1, 9) i`, "d", "e")
+	r.markThrice()
+	r.loseSlot()
+	r.exec("delete from d where id = 1; delete from e where id = 2")
+	r.retail()
+	r.repair()
+	r.verify()
+}
+
 func TestAllIsScannedOnceTheWALIsGone(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tablesSQL, "b")

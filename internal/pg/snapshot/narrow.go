@@ -47,6 +47,9 @@ func steadySQL(horizon uint64) string {
 		recentSQL("c", horizon), recentSQL("i", horizon), wal.ColumnsSQL("c.oid", "$2::text[]"))
 }
 
+// sharedFilesSQL lists the numbers that several files have, as they can in two tablespaces. The WAL is read by that number alone.
+const sharedFilesSQL = "select array(select relfilenode from pg_class where relfilenode <> 0 group by 1 having count(*) > 1)"
+
 // narrow replaces the parts of each table about which the WAL leaves no doubt. A failure to read the WAL only costs time.
 func (c *copier) narrow(ctx context.Context, timeline int32, position uint64) error {
 	base := c.options.Base
@@ -90,6 +93,8 @@ func (c *copier) findSteady(ctx context.Context, walStart *uint64) (heaps map[ui
 	heaps = map[uint32]*wal.Heap{}
 	var batch pgx.Batch
 	batch.Queue(walStartSQL, base.horizon).QueryRow(func(r pgx.Row) error { return r.Scan(walStart) })
+	var shared []uint32
+	batch.Queue(sharedFilesSQL).QueryRow(func(r pgx.Row) error { return r.Scan(&shared) })
 	for _, s := range c.sources {
 		if s.horizon == 0 || s.planless {
 			continue
@@ -101,7 +106,7 @@ func (c *copier) findSteady(ctx context.Context, walStart *uint64) (heaps map[ui
 		batch.Queue(steadySQL(s.horizon), s.leaf.OID, key).QueryRow(func(r pgx.Row) error {
 			heap := new(wal.Heap)
 			err := r.Scan(&heap.Columns)
-			if s.key = keyColumns(heap.Columns); len(s.key) == len(key) {
+			if s.key = keyColumns(heap.Columns); len(s.key) == len(key) && !slices.Contains(shared, s.file) {
 				heaps[s.file], size = heap, size+s.size
 			}
 			return err

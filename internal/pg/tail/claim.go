@@ -77,12 +77,9 @@ func (c *slotClaim) leave(ctx context.Context, e *epochs.Row, reason string, jus
 	if forked { // a machine that is restored with its memory keeps its history
 		steps += "; " + seal.TurnSQL
 	}
-	slot, err := epochs.ReadSlot(ctx, c.conn, pg.SlotNameSQL)
-	if err != nil {
+	if restored, err := c.looksRestored(ctx, e, reason); err != nil {
 		return err
-	}
-	// These are how a base backup and a recovery to a point in time look. Only a delivery could show that nothing was lost.
-	if c.options.Delivered.Line == "" && (reason == reasonRestarted && slot.Name == "" || reason == reasonUnawaited && !e.Awaited) {
+	} else if restored {
 		steps += "; " + seal.SuspectLossSQL
 	}
 	if _, err := c.conn.Exec(ctx, steps); err != nil {
@@ -93,6 +90,21 @@ func (c *slotClaim) leave(ctx context.Context, e *epochs.Row, reason string, jus
 		err = failover.AskAgain(ctx, c.conn)
 	}
 	return err
+}
+
+// looksRestored reports whether Postgres has come from a base backup, which has no slot, or from a recovery to a point in
+// time. That counts only if no delivery is known, since one would show exactly whether anything was lost.
+func (c *slotClaim) looksRestored(ctx context.Context, e *epochs.Row, reason string) (bool, error) {
+	switch {
+	case c.options.Delivered.Line != "":
+	case reason == reasonRestarted:
+		slot, err := epochs.ReadSlot(ctx, c.conn, pg.SlotNameSQL)
+		return slot.Name == "", err
+	case reason == reasonUnawaited:
+		branches, err := c.branches(ctx, e)
+		return slices.ContainsFunc(branches, func(b wal.Branch) bool { return b.Timeline >= e.Timeline && b.Targeted }), err
+	}
+	return false, nil
 }
 
 // whyOver returns "" once the epoch has a slot that can be streamed.
@@ -158,13 +170,17 @@ func (c *slotClaim) crossFailover(ctx context.Context, e *epochs.Row) (whyNot st
 	return "", err
 }
 
-// findBranch returns where the new timeline left the epoch's, if that was after everything known to be delivered.
-func (c *slotClaim) findBranch(ctx context.Context, e *epochs.Row) (branch uint64, whyNot string, err error) {
-	var branches []wal.Branch
+func (c *slotClaim) branches(ctx context.Context, e *epochs.Row) (branches []wal.Branch, err error) {
 	err = epochs.KeepingLock(ctx, c.conn, func() (err error) {
 		branches, err = wal.Branches(ctx, c.db, e.NowTimeline)
 		return err
 	})
+	return branches, err
+}
+
+// findBranch returns where the new timeline left the epoch's, if that was after everything known to be delivered.
+func (c *slotClaim) findBranch(ctx context.Context, e *epochs.Row) (branch uint64, whyNot string, err error) {
+	branches, err := c.branches(ctx, e)
 	if err != nil {
 		return 0, "", err
 	}

@@ -18,6 +18,7 @@ import (
 type Branch struct {
 	Timeline int32
 	Position uint64
+	Targeted bool // a recovery was told to stop there, as no failover is
 }
 
 // Branches returns the timelines before one, in order.
@@ -35,7 +36,7 @@ func Branches(ctx context.Context, db *pg.DB, timeline int32) (branches []Branch
 		var b Branch
 		var high, low uint64
 		if _, err := fmt.Sscanf(line, "%d %X/%X", &b.Timeline, &high, &low); err == nil {
-			b.Position = high<<32 | low
+			b.Position, b.Targeted = high<<32|low, !strings.Contains(line, "no recovery target specified") // which is never translated
 			branches = append(branches, b)
 		}
 	}

@@ -55,7 +55,7 @@ func Survey(ctx context.Context, db *pg.DB, span Span, heaps map[uint32]*Heap) e
 	if err != nil {
 		return err
 	}
-	from := &stream{ctx: ctx, db: db, at: span.From, ends: append(branches, Branch{span.Timeline, math.MaxUint64})}
+	from := &stream{ctx: ctx, db: db, at: span.From, ends: append(branches, Branch{Timeline: span.Timeline, Position: math.MaxUint64})}
 	defer from.close()
 	for r.from, r.at = from, span.From; r.at < span.To; {
 		next, err := r.next()
