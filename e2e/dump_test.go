@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -30,7 +31,7 @@ func (w *world) pause() {
 
 func (w *world) resume(flags ...string) {
 	w.Helper()
-	if w.hasCards {
+	if w.hasCards && !slices.Contains(flags, "--migrated") {
 		flags = append(flags, "--skip-ids=cards=0")
 	}
 	w.must(w.Resume(w.ctx(), flags...))

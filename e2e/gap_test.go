@@ -259,7 +259,7 @@ func TestARestoreWithoutASlotIsNotRepaired(t *testing.T) {
 			u.save(client.Insert("note", note(1002, 1, "lost")))
 			w.dropSlotDuring(func() { w.until("the restore is through", func() bool { return run(c.script) }) })
 			w.untilResumeIsAskedFor()
-			w.resume()
+			w.resume(wordOn(strings.TrimPrefix(c.script, inPlace))...)
 			w.until("the client is told", func() bool { return strings.Contains(u.closed(), string(c.told)) })
 			u.agree(notes, notesOfTeam, 1)
 			if w.value(theEpoch) == epoch || w.stat("copy_repairs") > 0 {

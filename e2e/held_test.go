@@ -121,6 +121,7 @@ func TestARestoreOfFilesHoldsJustTheWritesThatSawSomethingLost(t *testing.T) {
 			later := w.snapshotDisks()
 			w.killLevada()
 			earlier()
+			w.resumeSkippingNothing()
 			w.startLevada()
 			return func() { w.killLevada(); later() }
 		})

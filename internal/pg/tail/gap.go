@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/pg"
@@ -107,11 +108,22 @@ func (c *slotClaim) commonPast(ctx context.Context, e *epochs.Row) (branch uint6
 	case err != nil || sameRun:
 		return 0, "", err
 	case e.Timeline == e.NowTimeline:
-		return 0, reasonRestarted, nil
+		whyNot, err = c.whyNotSameFiles(ctx, e)
+		return 0, whyNot, err
 	case !e.Awaited || c.options.seen(e.ID) == 0:
 		return 0, reasonUnawaited, nil
 	}
 	return c.findBranch(ctx, e)
+}
+
+// whyNotSameFiles returns "" if a restart of Postgres has lost no slot, since it was Levada that gave the slot up, as in an
+// upgrade. The restart is then like any other under an intact slot.
+func (c *slotClaim) whyNotSameFiles(ctx context.Context, e *epochs.Row) (string, error) {
+	slot, err := epochs.ReadSlot(ctx, c.conn, pg.SlotNameSQL)
+	if givenUp, _ := pglogrepl.ParseLSN(noSlotYet); slot.Name != "" && e.Began == uint64(givenUp) {
+		return "", err
+	}
+	return reasonRestarted, err
 }
 
 // stateAfterGap takes the latest notes in one step. As in schema.FirstState, every table is served at once: a mending brings all

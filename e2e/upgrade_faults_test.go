@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package e2e
 
 import (
@@ -19,6 +17,7 @@ func (w *world) stopAsTheLastRelease() {
 }
 
 func TestAnUpgradeDuringARestartOfPostgresKeepsTheEpoch(t *testing.T) {
+	t.Parallel()
 	w := start(t, serialLines, devcluster.Options{})
 	epoch := w.value(theEpoch)
 	w.stopAsTheLastRelease()
@@ -30,6 +29,7 @@ func TestAnUpgradeDuringARestartOfPostgresKeepsTheEpoch(t *testing.T) {
 }
 
 func TestAnUpgradeTogetherWithPgUpgradeHoldsNoWrite(t *testing.T) {
+	t.Parallel()
 	postgres := localpg.Options{Bin: postgresOfVersion(t, "17")}
 	w := start(t, openTables("CREATE TABLE line (id int PRIMARY KEY)", "line"), devcluster.Options{Postgres: postgres})
 	u := w.connect(1, client.Options{})
