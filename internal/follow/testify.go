@@ -14,6 +14,8 @@ import (
 	"github.com/levada-sync/levada/internal/sys/checked"
 )
 
+const skipsFormat = 1
+
 // skipsNote is the file beside the copy that remembers how far levada resume has moved a database's sequences.
 type skipsNote struct {
 	Format   int             `json:"format"`
@@ -28,7 +30,7 @@ func (f *Follower) testify(ctx context.Context, database string) (history uint64
 	text := checked.ReadFile(path)
 	var note skipsNote
 	if json.Unmarshal(text, &note) != nil || note.Database != database {
-		note = skipsNote{Format: 1, Database: database}
+		note = skipsNote{Format: skipsFormat, Database: database}
 	}
 	err := pg.WithConn(ctx, f.config.Upstream, func(conn *pgx.Conn) error {
 		err := seal.CheckInstalled(ctx, conn)

@@ -364,10 +364,12 @@ func TestWordsThatARestoreMayHaveLostAreAskedForBesideSynchronousStandbys(t *tes
 		t.Run(name, func(t *testing.T) {
 			p := newPrimary(t, false)
 			p.exec(makeSpare)
-			p.standby("Near-1", "spare")
+			near := p.standby("Near-1", "spare")
 			p.standby("far", "")
 			p.say(MayPromote, "name:far")
 			restore(p)
+			p.advance(near) // a standby counts again once its replay has been seen to move
+			p.advance(near)
 			p.exec(`alter system set synchronous_standby_names = 'ANY 1 ("near-1", other)'`)
 			p.exec("select pg_reload_conf()")
 			p.recordOnce("current_setting('synchronous_standby_names') <> ''")
@@ -376,6 +378,24 @@ func TestWordsThatARestoreMayHaveLostAreAskedForBesideSynchronousStandbys(t *tes
 			p.say(Never, "name:far")
 			p.want("")
 		})
+	}
+}
+
+func TestAfterARestoreAStandbyCountsOnlyOnceItsReplayHasMoved(t *testing.T) {
+	t.Parallel()
+	p := newPrimary(t, false)
+	p.exec(makeSpare)
+	p.say(MayPromote, "spare")
+	standby := p.standby("a", "spare")
+	p.advance(standby)
+	p.must(AskAgain(p.Context(), p.role))
+	for range 2 {
+		if p.recordOnce("true"); p.want("spare 1/1").Flushed() != 0 {
+			t.Fatal("a standby that stands still is taken at its word")
+		}
+	}
+	if position := p.advance(standby); p.want("spare 1/1").Flushed() < position {
+		t.Error("a standby that replays is not")
 	}
 }
 
