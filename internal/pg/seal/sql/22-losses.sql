@@ -51,7 +51,9 @@ begin
     update levada.seal set lost = true from levada.skips where moved and not ids @> (known->'ids');
     perform levada.add_skips(known->'ids', known->'reached');
   end if;
-  update levada.skips set heard = true where moved and not heard and known is not null;
+  if known is not null and exists (select from levada.skips where moved and not heard) then -- or it writes nothing
+    update levada.skips set heard = true;
+  end if;
   return coalesce((select jsonb_build_object('ids', ids, 'reached', reached) from levada.skips), '{"ids": [], "reached": {}}');
 end $$;
 
