@@ -50,6 +50,7 @@ prepare-race:
 # Each stage is a target, with the cores that it gets to itself. The longest come first. One whose tests have real
 # timeouts gets more cores than it can keep busy, so that it passes on a slower machine too. See journal/1201.
 STAGES = race-busy:5 test-ts:10 test-busy:5 test-e2e:7 race-upstream:5 known:4 test-timed:3 test-upstream:5 test-lab:5 \
+	test-postgres-17:5 test-postgres-18:5 \
 	race-timed:3 test-release:3 race-go:3 race-write:3 race-lab:3 race-follow:4 test-kotlin:4 test-native:3 test-dart:4 test-go:3 lint:2 test-huge:3 upgrade:3
 RACE_STAGES = $(filter race-%,$(STAGES))
 SIDE_BY_SIDE = PREPARED=1 go run ./lab/stages
@@ -78,7 +79,7 @@ SHARDED = scripts/shard.sh $(call at_least,3,$(CORES) * 3 / 4)
 # What .ci/run does.
 ci:
 	@$(MAKE) --no-print-directory -j 2 prepare $$($(HAS_CC) >/dev/null && echo prepare-race)
-	@$(HAS_CC) >/dev/null || echo "NOT TESTED: make race, as the race detector needs a C compiler"
+	@$(HAS_CC) >/dev/null || scripts/untested.sh "make race, as the race detector needs a C compiler"
 	@$(SIDE_BY_SIDE) $(if $(shell $(HAS_CC)),$(STAGES),$(filter-out $(RACE_STAGES),$(STAGES)))
 
 test: prepare
@@ -92,17 +93,17 @@ test-go: prepare
 test-lab: prepare
 	$(TEST_ENV) $(GO_TEST) -parallel $(call at_least,2,$(CORES) - 1) ./cmd/levada-lab
 	@unshare --mount true 2>/dev/null || unshare --map-current-user --mount true 2>/dev/null || \
-		echo "NOT TESTED: the fault full-disk, which needs Linux, and root or user namespaces"
+		scripts/untested.sh "the fault full-disk, which needs Linux, and root or user namespaces"
 # All that needs cgo, which no other stage sees.
 NATIVE = ./client/sqlite/... ./native/...
 test-native: prepare
-	@$(HAS_CC) >/dev/null || echo "NOT TESTED: the native core, which needs a C compiler"
+	@$(HAS_CC) >/dev/null || scripts/untested.sh "the native core, which needs a C compiler"
 	! $(HAS_CC) >/dev/null || { export CGO_ENABLED=1; go vet $(NATIVE) && go tool staticcheck $(NATIVE) && $(TEST_ENV) $(GO_TEST) $(NATIVE); }
 # The packages for phones, each with its lint.
 HAS_CONDA = command -v micromamba || command -v mamba || command -v conda
 test-dart test-kotlin: test-%: prepare
 	@if { $(HAS_CC) && { $(HAS_CONDA) || scripts/toolchain.sh $*; }; } >/dev/null; then $(MAKE) --no-print-directory phone-$*; \
-		else echo "NOT TESTED: the package for $*, which needs a C compiler and its toolchain"; fi
+		else scripts/untested.sh "the package for $*, which needs a C compiler and its toolchain"; fi
 phone-dart: native
 	dart="$$(scripts/toolchain.sh dart)/dart" && cd packages/dart && \
 		"$$dart" format --output none --set-exit-if-changed lib test form tool example/main.dart && "$$dart" analyze --fatal-infos lib tool
@@ -120,6 +121,9 @@ test-huge: prepare
 	$(TEST_ENV) $(GO_TEST) ./e2e -run '$(HUGE)'
 test-upstream: prepare
 	$(TEST_ENV) $(SHARDED) $(GO_TEST) -p 2 $(ROOMY) $(UPSTREAM)
+# The same on a later Postgres, where the tailer also looks for migrations itself.
+test-postgres-%: prepare
+	bin="$$(scripts/postgres.sh $*)" && LEVADA_PG_BIN="$$bin" $(TEST_ENV) $(SHARDED) $(GO_TEST) -p 2 $(ROOMY) $(UPSTREAM)
 test-timed: prepare
 	$(TEST_ENV) $(GO_TEST) $(TIMED_AT_ONCE) ./internal/write ./internal/follow $$($(OTHERS) | grep -E '$(TIMED)')
 

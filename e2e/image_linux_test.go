@@ -17,12 +17,13 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/validate"
 
 	"github.com/levada-sync/levada/internal/dev/devcluster/clustertest"
+	"github.com/levada-sync/levada/internal/dev/lacking"
 )
 
 // This is as near as a machine without Docker gets: a node that sees only the image's files, as the image's user.
 func TestTheImageRunsANode(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("NOT TESTED: only root can use chroot")
+		lacking.Skip(t, "only root can use chroot")
 	}
 	a, url := newCheckout(t), shopDatabase(t)
 	a.env = append(a.env, "LEVADA_UPSTREAM="+url, "LEVADA_JWT_SECRET="+secret)

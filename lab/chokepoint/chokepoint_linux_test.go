@@ -6,6 +6,8 @@ import (
 	"os/exec"
 	"testing"
 	"time"
+
+	"github.com/levada-sync/levada/internal/dev/lacking"
 )
 
 const asChild = "LEVADA_CHOKEPOINT_TEST"
@@ -13,7 +15,7 @@ const asChild = "LEVADA_CHOKEPOINT_TEST"
 func TestPacketsPassAtTheRateWhateverTheirSize(t *testing.T) {
 	if os.Getenv(asChild) == "" {
 		if exec.Command("unshare", "--map-current-user", "--keep-caps", "--net", "tc", "qdisc").Run() != nil {
-			t.Skip("this machine lacks tc, or allows no network namespace")
+			lacking.Skip(t, "this machine lacks tc, or allows no network namespace")
 		}
 		child := exec.Command(os.Args[0], "-test.run", t.Name())
 		child.Env = append(os.Environ(), asChild+"=1")

@@ -4,8 +4,7 @@ set -euo pipefail
 cd "$(dirname "$0")/../.."
 
 if ! commit=$(git rev-parse --quiet --verify "$1^{commit}" 2>/dev/null); then
-	echo "NOT TESTED: the upgrade from $1, since this clone lacks that commit"
-	exit 0
+	exec scripts/untested.sh "the upgrade from $1, since this clone lacks that commit"
 fi
 
 # The old packages find each other through the link, and all else in this checkout's node_modules.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/levada-sync/levada/internal/dev/lacking"
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/pg"
@@ -133,7 +134,7 @@ func (f *Fixture) WantHidden(table, column string) {
 func PostgresBin(t *testing.T, major string) string {
 	bin, err := exec.Command("../../../scripts/postgres.sh", major).Output()
 	if err != nil {
-		t.Skipf("no Postgres %s: %v", major, err)
+		lacking.Skip(t, "no Postgres %s: %v", major, err)
 	}
 	return strings.TrimSpace(string(bin))
 }

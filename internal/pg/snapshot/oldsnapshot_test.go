@@ -53,7 +53,14 @@ func TestAConcurrentDetachMayBeOlderThanItsPartition(t *testing.T) {
 	f.AwaitSQL("exists (select from pg_locks where relation = 'p'::regclass and not granted)")
 	f.GoOn(attacher, "commit")
 	f.AwaitSQL("exists (select from pg_inherits where inhdetachpending)")
-	f.WantOnlyHidden("p", "a")
+	if harness.Ask[bool](f, "select levada.avoidable()") { // the tailer then looks for itself, and finds the partition gone
+		f.WantHidden("p", "")
+		if len(f.Copy) != 1 {
+			t.Fatalf("the copy has other rows than that of a: %q", f.Copy)
+		}
+	} else {
+		f.WantOnlyHidden("p", "a")
+	}
 	f.GoOn(reader, "commit")
 	f.Must(<-done)
 	f.Verify()

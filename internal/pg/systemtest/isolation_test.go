@@ -141,7 +141,12 @@ func TestAnOldSnapshotMayRelabelAnEnumOfAnArrayThatItCannotSee(t *testing.T) {
 	f.Verify()
 	f.Tail.Close()
 	f.GoOn(old, harness.Relabel("sad", "blue")+"; commit")
-	f.WantOnlyHidden("b", "a")
+	if harness.Ask[bool](f, "select levada.avoidable()") { // the tailer then looks for itself, and finds the one column
+		f.WantHidden("b", "moods")
+	} else {
+		f.WantOnlyHidden("b", "a")
+	}
+	f.Verify()
 }
 
 // Each trigger adds the new index to levada.watched, on a page of its index that the other has read.

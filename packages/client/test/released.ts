@@ -9,8 +9,9 @@ const FORMAT_1 = "cfea3f0c";
 /** It kept the writes that wait for files on a shelf. */
 export const FORMAT_2 = "f8299e67";
 
-/** False in a shallow clone. */
-export const hasRelease = spawnSync("git", ["cat-file", "-e", FORMAT_1], { cwd: root }).status === 0;
+/** False in a shallow clone, but for CI's, where those tests then fail. */
+export const hasRelease =
+  process.env.CI === "true" || spawnSync("git", ["cat-file", "-e", FORMAT_1], { cwd: root }).status === 0;
 
 /** Bundles a script that imports from a release's `packages/client`. */
 export async function bundleReleased(contents: string, options: BuildOptions = {}, commit = FORMAT_1): Promise<string> {
