@@ -87,6 +87,7 @@ create table late (id int primary key, k int, moods mood[]); insert into late va
 create table p (id int primary key) partition by range (id)`
 
 // WantOnlyHidden opens the next Tail, and checks that the commits so far hide one table and spare another.
+// The first may be given as TABLE.COLUMN. From Postgres 17 the tailer reads the catalog itself, and may hide just that column.
 func (f *Fixture) WantOnlyHidden(hidden, spared string) {
 	f.Helper()
 	after := f.Heartbeat()
@@ -95,7 +96,12 @@ func (f *Fixture) WantOnlyHidden(hidden, spared string) {
 		_, err := f.Step()
 		f.Must(err)
 	}
-	if f.Schema.Table(hidden) != nil || f.Schema.Table(spared) == nil {
+	hidden, column, _ := strings.Cut(hidden, ".")
+	t := f.Schema.Table(hidden)
+	if t != nil && column != "" && t.Column(column) < 0 && Ask[bool](f, "select levada.avoidable()") {
+		t = nil
+	}
+	if t != nil || f.Schema.Table(spared) == nil {
 		f.Fatalf("after the migration, the schema is %s", f.Schema.Text())
 	}
 	f.WantSameEpoch()

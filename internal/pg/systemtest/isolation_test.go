@@ -1,6 +1,7 @@
 package systemtest
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
@@ -14,8 +15,8 @@ func TestAMigrationWithAnOldSnapshotHidesWhatItCouldNotSee(t *testing.T) {
 	for _, c := range []struct{ table, ddl string }{
 		{"p", "drop table p1"},
 		{"p", "alter table p detach partition p1"},
-		{"late", "alter table late alter k type int using k * 100"},
-		{"late", harness.Relabel("sad", "blue")},
+		{"late.k", "alter table late alter k type int using k * 100"},
+		{"late.moods", harness.Relabel("sad", "blue")},
 	} {
 		t.Run(c.ddl, func(t *testing.T) {
 			t.Parallel()
@@ -78,7 +79,7 @@ func TestASerializationFailureInTheTriggerCostsOnlyItsTable(t *testing.T) {
 			f.GoOn(f.Open(serializable+"alter table a add c int"), `create or replace function levada.`+function+` returns text[]
 				language plpgsql as 'begin raise serialization_failure; end';
 				alter table a alter k type int using k * 100; commit`)
-			f.WantOnlyHidden("a", "b")
+			f.WantOnlyHidden("a.k", "b")
 		})
 	}
 }
@@ -128,7 +129,7 @@ func TestAMigrationThatGetsNoNoteIsStillHiddenAndMayUpdate(t *testing.T) {
 			old := f.Open("set transaction isolation level repeatable read; select 1")
 			f.Exec("grant select on t to public")
 			f.GoOn(old, c.ddl+"; commit")
-			f.WantOnlyHidden("t", "a")
+			f.WantOnlyHidden(cmp.Or(map[string]string{"a rewrite": "t.k"}[name], "t"), "a")
 		})
 	}
 }
@@ -141,11 +142,7 @@ func TestAnOldSnapshotMayRelabelAnEnumOfAnArrayThatItCannotSee(t *testing.T) {
 	f.Verify()
 	f.Tail.Close()
 	f.GoOn(old, harness.Relabel("sad", "blue")+"; commit")
-	if harness.Ask[bool](f, "select levada.avoidable()") { // the tailer then looks for itself, and finds the one column
-		f.WantHidden("b", "moods")
-	} else {
-		f.WantOnlyHidden("b", "a")
-	}
+	f.WantOnlyHidden("b.moods", "a")
 	f.Verify()
 }
 

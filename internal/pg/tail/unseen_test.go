@@ -276,8 +276,10 @@ func TestACopyWaitsForTheTailerToFollowATruncatedPartition(t *testing.T) {
 	t.Parallel()
 	f := harness.Follow(t, pgtest.Database(t, harness.Partitioned), harness.PartitionedColumns)
 	f.Tail.Close()
-	f.Exec("truncate t1") // which its bounds prune, under the same schema
-	f.Recopy()
+	if !harness.Ask[bool](f, "select levada.avoidable()") { // otherwise every new file needs a note
+		f.Exec("truncate t1") // which its bounds prune, under the same schema
+		f.Recopy()
+	}
 	f.Exec("truncate t2a")
 	_, _, _, err := f.Snapshot()
 	f.WantError(err, schema.ErrMigrating)
