@@ -69,6 +69,7 @@ type pending struct {
 	owner          string  // likewise
 	premise        ledger.Premise
 	hold           *protocol.Error // why it is held without being run
+	questionTurns  int64           // as they were at some time before its attempt
 
 	manner   sqlgen.Manner // in which its row operations are judged
 	earlier  shown
@@ -110,6 +111,7 @@ func (w *Writer) Open(socket Socket) *Queue {
 // Submit adds a write, to be checked against these claims. It never blocks.
 func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
 	p := pending{write: write, claims: claims, schema: q.socket.Schema, bytes: size(write), queue: q, admittedLaunch: &q.admittedLaunch}
+	p.questionTurns = q.writer.questions.Load()
 	p.premise, p.hold = ledger.PremiseOf(write)
 	p.premise, p.owner = p.premise.Saving(q.owner, write), q.owner
 	q.mu.Lock()

@@ -87,6 +87,7 @@ type Writer struct {
 	ownFailures atomic.Int64 // of all writes
 
 	issues    issueClock
+	questions questionTurns
 	history   historyGuard
 	backlog   semaphore // at which batches wait for an outage to end
 	logQuotas logQuotas
@@ -201,7 +202,9 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		}
 		p.earlier = failed.shown
 		if why := o.rejection; why != nil {
-			o = w.reject(ctx, t, why, attempt{patient: patient, user: p.user(), statements: w.notesOnRejection(t, p, schema)})
+			before := append(w.notesOnRejection(t, p, schema), expectNoQuestions(p, why)...)
+			o = w.reject(ctx, t, why, attempt{patient: patient, user: p.user(), statements: before})
+			p.questionTurns = w.questions.learn(o.retry)
 			w.noteFailure(t, p, why, o)
 		} else if o == (outcome{}) {
 			w.saved.Add(1)
@@ -376,9 +379,6 @@ func (w *Writer) notesOnRejection(t ticket, p pending, schema *row.Schema) []sta
 func (w *Writer) reject(ctx context.Context, t ticket, why *protocol.Error, a attempt) outcome {
 	if err := w.logQuotas.payForRejection(ctx, t, why); err != nil {
 		return outcome{retry: err}
-	}
-	if why.Code == protocol.Mutator && why != unclaimed {
-		a.statements = append(a.statements, ofLedger(ledger.Statement{SQL: "SELECT levada.expect_no_questions()"}))
 	}
 	a.statements, a.history = append(a.statements, ofLedger(t.Reject(why))), t.History
 	r := w.pool.run(ctx, a)

@@ -26,7 +26,10 @@ func TestNamesThatPassOnAreSeenThroughACopy(t *testing.T) {
 		"in the original":      {swapIn("job") + copyOfJob + turnToCopy},
 		"in the copy":          {copyOfJob + swapIn("shadow") + turnToCopy},
 		"in the copy, earlier": {copyOfJob, swapIn("shadow"), turnToCopy + "; drop table old"},
-		"in both":              {copyOfJob + swapIn("job") + swapIn("shadow") + turnToCopy},
+		"aside":                {"alter table job rename to old;" + swapIn("old") + "create table job (like old including all)"},
+		"in the copy, beside another rename": {
+			"alter table job add extra int;" + copyOfJob + swapIn("shadow"), "alter table job rename extra to spare;" + turnToCopy},
+		"in both": {copyOfJob + swapIn("job") + swapIn("shadow") + turnToCopy},
 	} {
 		for _, triggers := range []bool{true, false} {
 			t.Run(fmt.Sprint(name, " ", triggers), func(t *testing.T) {
@@ -46,12 +49,12 @@ func TestNamesThatPassOnAreSeenThroughACopy(t *testing.T) {
 	}
 }
 
-func TestACopyWithAnotherOrderOfColumnsStopsNothing(t *testing.T) {
+func TestACopyWithAnotherOrderOfColumnsAsksNothing(t *testing.T) {
 	t.Parallel()
 	f := harness.FollowOwnServer(t, true, jobDDL, jobTables)
-	f.Exec(copyOfJob + "alter table shadow drop owner, add owner text;" + turnToCopy)
+	f.Exec(copyOfJob + "alter table shadow drop owner, add owner int;" + turnToCopy)
 	f.Verify()
-	if _, broken := permit.RulesOf(f.Schema); len(questions(f)) > 0 || broken != nil {
+	if _, broken := permit.RulesOf(f.Schema); len(questions(f)) > 0 || broken == nil {
 		t.Errorf("it asks about %v, and of the rules it says %v", questions(f), broken)
 	}
 }

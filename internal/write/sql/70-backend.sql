@@ -66,6 +66,7 @@ BEGIN
       EXECUTE 'CLOSE levada_check';
     END IF;
   END IF;
+  unused := set_config('levada.question_turns', levada.turns_of_questions()::text, true); -- for levada.expect_answers
   IF levada.together(ticket) IS NOT NULL THEN
     unused := concat(levada.hurry(), levada.limit_time());
     RETURN levada.claim_together(levada.together(ticket)::jsonb);

@@ -65,6 +65,24 @@ test("a mutator is not rejected for what it finds under a name that has passed o
   expect(await rig.saved("SELECT state FROM job")).toEqual(["closed"]);
 });
 
+test.for(["saves", "fails"])("a mutator runs again if a name is given back while it runs, and it %s", async (end) => {
+  const ddl = "CREATE TYPE state AS ENUM ('open', 'done'); CREATE TABLE job (id int PRIMARY KEY, state state)";
+  const relabel = (from: string, to: string) => `ALTER TYPE state RENAME VALUE '${from}' TO '${to}';`;
+  let runs = 0;
+  async function finish(tx: any) {
+    await sql(tx, "INSERT INTO job VALUES (1, 'done')");
+    if (runs++ > 0) return;
+    await rig.sql(relabel("done", "archived") + relabel("finished", "done"));
+    if (end === "fails") throw new Error("it has met the other label");
+  }
+  const { rig, q, connect } = await startWorldWithBackend(ddl, ["job"], { finish });
+  const client = connect({ mutators: { finish() {} } });
+  await client.fetch(q.job.select("id"));
+  await rig.sql(`${relabel("done", "finished")} ALTER TYPE state ADD VALUE 'done'`);
+  expect(await client.mutate.finish().outcome).toMatchObject({ status: "saved" });
+  expect(await rig.saved("SELECT state::text FROM job")).toEqual(["done"]);
+});
+
 /** Queues a mutator and a write to its new row, renames the table, and releases the backend. */
 async function renameUnderQueue() {
   const ddl = "CREATE TABLE job (id serial PRIMARY KEY, title text)";

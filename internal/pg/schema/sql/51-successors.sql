@@ -64,7 +64,7 @@ begin
     join jsonb_array_elements(now->'parts') l on l->'name' = e->'name';
     by_place := not by_number and (was->'oid' = now->'oid' or levada.is_restored((now->>'oid')::oid));
   end if;
-  if (by_number or by_place) is not true and levada.knows_copy(was) then
+  if (by_number or by_place) is not true and levada.knows_copy(was, now) then
     in_copy := levada.names_in_copy(originals, (now->>'oid')::oid, now->'parts');
   end if;
   return (
@@ -93,7 +93,7 @@ begin
     from jsonb_each_text(pending->'trail'), levada.successors(pending, now, false) step where step ? value);
 end $$;
 
--- What a poll has in place of that last note: the original's roll, if the original has outlasted its copy's arrival.
+-- The original's roll, if it has outlasted its copy's arrival. A poll has no last note, and nor has a table that has left its name.
 create or replace function levada.roll_of_original(was jsonb) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
 declare

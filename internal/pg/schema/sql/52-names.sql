@@ -214,10 +214,13 @@ begin
   now := levada.columns_roll(shape);
   origin := coalesce(was->'origin', was->'oid');
   pending := case when pending->'origin' = origin then pending end;
-  successors := levada.successors_since(was, case when was ? 'origin' and committed->'place' = place and not levada.triggered()
-    then levada.roll_of_original(was) else pending end, now, moved);
+  if was ? 'origin' and committed->'place' = place and pending->'oid' is distinct from now->'oid' then
+    successors := levada.successors_since(was, coalesce(levada.roll_of_original(was), pending), now, moved);
+  else
+    successors := levada.successors_since(was, pending, now, moved);
+  end if;
   now := levada.next_roll(was, now, successors, (wanted->>'name') || '.', answers);
-  if was ? 'origin' and answers is null and not levada.knows_copy(pending) then
+  if was ? 'origin' and answers is null then
     now := jsonb_set(now, '{replaced}', now->'replaced' || levada.reordered(was, now));
   end if;
   return now || jsonb_build_object(

@@ -3,7 +3,16 @@
 
 create table if not exists levada.unanswered (name text primary key);
 
--- Keeps that list in step with a table's note.
+-- How many of a table's notes have raised, kept or settled a question. A mutator may have met one that is gone when it ends.
+create table if not exists levada.question_turns (name text primary key, turns bigint not null);
+
+create or replace function levada.turns_of_questions() returns bigint
+language plpgsql stable set search_path = pg_catalog, pg_temp set enable_seqscan = on as $$
+begin
+  return (select coalesce(sum(turns), 0) from levada.question_turns);
+end $$;
+
+-- Keeps both in step with a table's note.
 create or replace function levada.note_questions(of_name text, was jsonb, note jsonb) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set enable_seqscan = off as $$
 begin
@@ -11,7 +20,10 @@ begin
     insert into levada.unanswered values (of_name) on conflict do nothing;
   elsif levada.has_questions(was) then
     delete from levada.unanswered where name = of_name;
+  else
+    return;
   end if;
+  insert into levada.question_turns as t values (of_name, 1) on conflict (name) do update set turns = t.turns + 1;
 end $$;
 
 create or replace function levada.has_questions(note jsonb) returns boolean
@@ -52,7 +64,9 @@ declare
   polled constant boolean := not exists (select from pg_event_trigger where evtname = 'levada_ddl' and evtenabled = 'A');
   unseen constant jsonb := case when not levada.reads_afresh() then levada.relabelled_unseen() end;
 begin
-  if not polled and unseen is null and not exists (select from levada.unanswered) then
+  if nullif(current_setting('levada.question_turns', true), '')::bigint <> levada.turns_of_questions() then
+    raise lock_not_available using message = 'a name was given to something else, or given back, while this mutator ran';
+  elsif not polled and unseen is null and not exists (select from levada.unanswered) then
     return;
   elsif exists (
     select from levada.synced where name = any (array(
@@ -66,14 +80,15 @@ begin
   end if;
 end $$;
 
--- A mutator that has failed has no locks left to tell which tables it used. So none is rejected while any question is open.
-create or replace function levada.expect_no_questions() returns void
+-- A mutator that has failed has no locks left to tell which tables it used. So none is rejected if any question has been open
+-- since it began. The node gives a count from before that, and learns the present one from the error.
+create or replace function levada.expect_no_questions(turns bigint) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set enable_seqscan = on set jit = off as $$
 begin
-  if exists (select from levada.unanswered) or not levada.triggered() and exists (
+  if turns <> levada.turns_of_questions() or exists (select from levada.unanswered) or not levada.triggered() and exists (
     select from levada.synced where name <> 'levada.ledger' and note->'wanted' <> 'null' and levada.may_have_passed(note->'names'))
   then
-    raise lock_not_available using message =
+    raise lock_not_available using table = 'question_turns', detail = levada.turns_of_questions(), message =
       'a mutator has failed, perhaps since a migration has given a name to something else; see levada status';
   end if;
 end $$;
