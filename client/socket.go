@@ -47,6 +47,7 @@ type socket struct {
 
 	conn      net.Conn     // below the WebSocket; set before the core hears that it has connected
 	unapplied atomic.Int64 // frames that have been read
+	midway    atomic.Bool  // a part of a long one has, since the uplink was last looked at
 }
 
 // wholeFrames upgrades to streams that never end with io.EOF. Package websocket takes that error for the end of the message
@@ -97,6 +98,7 @@ func (c *Client) communicate(effects core.Effects) {
 	for number, s := range c.sockets {
 		if number != effects.Socket && number != effects.Spare {
 			s.cancel(errLeft)
+			s.uplink.stop()
 			delete(c.sockets, number)
 		}
 	}
@@ -108,8 +110,8 @@ func (c *Client) communicate(effects core.Effects) {
 	}
 	c.present = cmp.Or(c.sockets[effects.Socket], c.present)
 	if s := c.sockets[effects.Socket]; s != nil {
-		if s.uplink.takesParts = effects.TakesParts; effects.GotParts > 0 {
-			s.uplink.got(time.Now(), effects.GotParts)
+		if s.uplink.takesParts = effects.TakesParts; effects.Got != nil {
+			s.uplink.got(time.Now(), effects.Got.Parts)
 			s.uplink.pump(time.Now(), s.enqueue)
 		}
 	}
@@ -121,7 +123,10 @@ func (c *Client) communicate(effects core.Effects) {
 		if observer.Sent != nil {
 			observer.Sent(text)
 		}
-		c.present.send(text, passes(message))
+		if c.present.send(text, passes(message)); isAwaited(message) {
+			c.present.uplink.unasked = true
+			c.watchUplink(c.present)
+		}
 	}
 	if effects.SendSpare != nil {
 		text, _ := protocol.Marshal(effects.SendSpare)
@@ -220,6 +225,9 @@ func (c *Client) read(ctx context.Context, s *socket, conn *websocket.Conn, in *
 		kind, data, err := conn.Read(ctx)
 		if err != nil {
 			return err
+		}
+		if _, _, isPart := protocol.ReadPart(data); isPart && kind == websocket.MessageBinary {
+			s.midway.Store(true)
 		}
 		s.unapplied.Add(1)
 		in.put(frame{data, kind == websocket.MessageBinary})

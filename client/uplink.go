@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"time"
 
 	"github.com/levada-sync/levada/protocol"
@@ -12,7 +13,13 @@ const (
 	// leastWindow parts may always be unanswered, and more while they wait in the link for less than longestQueued.
 	leastWindow   = 2
 	longestQueued = 250 * time.Millisecond
+
+	// An uplink that is in use is looked at this often. It is given up after so many looks that find no sign of a receipt.
+	lookGap      = 3 * time.Second
+	mostUnheeded = 6
 )
+
+var errUnheard = errors.New("the node does not get the client's messages")
 
 // uplink keeps a socket's messages in their order, and lets only a short time's worth of a long one into the link. So a fresh
 // token never waits long behind it. protocol/README.md has the rules, under "Parts from the client".
@@ -25,6 +32,52 @@ type uplink struct {
 	answered  uint64
 	spare     float64 // the window beyond leastWindow
 	roundTrip time.Duration
+
+	unasked  bool // a write or a query has been sent since the last ask
+	unheeded int  // looks
+	timer    *time.Timer
+}
+
+func isAwaited(m protocol.Message) bool {
+	switch m.(type) {
+	case *protocol.Write, *protocol.Open:
+		return true
+	}
+	return false
+}
+
+// watchUplink leaves a socket whose messages do not arrive. Its node's frames still come, so nothing else would.
+func (c *Client) watchUplink(s *socket) {
+	u := &s.uplink
+	if u.timer != nil || !u.takesParts {
+		return
+	}
+	u.timer = time.AfterFunc(lookGap, func() {
+		c.tell(func(now time.Time) {
+			if u.timer = nil; c.sockets[s.number] != s {
+				return
+			}
+			if u.unheeded++; s.midway.Swap(false) || s.unapplied.Load() > 0 || len(u.sentAt) == 0 {
+				u.unheeded = 0 // the receipt may be behind a long frame
+			}
+			if len(u.sentAt) == 0 && u.unasked && (u.answered == 0 || c.core.Status().Pending > 0) {
+				ask, _ := protocol.Marshal(&protocol.Ask{})
+				u.sentAt, u.unasked = append(u.sentAt, now), false
+				s.enqueue(frame{data: ask})
+			}
+			if u.unheeded >= mostUnheeded {
+				c.core.GiveUp(now, s.number, errUnheard)
+			} else if len(u.sentAt) > 0 {
+				c.watchUplink(s)
+			}
+		})
+	})
+}
+
+func (u *uplink) stop() {
+	if u.timer != nil {
+		u.timer.Stop()
+	}
 }
 
 // passes reports whether a message may overtake those that wait.
@@ -40,6 +93,7 @@ func passes(m protocol.Message) bool {
 
 // got takes how many parts the node has read.
 func (u *uplink) got(now time.Time, parts uint64) {
+	u.unheeded = 0
 	for ; u.answered < parts && len(u.sentAt) > 0; u.answered, u.sentAt = u.answered+1, u.sentAt[1:] {
 		took := now.Sub(u.sentAt[0])
 		if u.answered == 0 || took < u.roundTrip {

@@ -22,6 +22,7 @@ type slowLink struct {
 	life           atomic.Int64 // the bytes that a socket brings before it is cut, or 0
 	sockets, bytes atomic.Int64
 	bytesUp        atomic.Int64
+	deaf           atomic.Int64 // the number of the socket whose messages are lost
 	upPerSecond    atomic.Int64 // as bytesPerSecond, towards the node
 }
 
@@ -52,6 +53,24 @@ func (l *slowLink) Write(sent []byte) (int, error) {
 	return len(sent), nil
 }
 
+// upward is a connection to a node, which loses what is written to it while it is its link's deaf one.
+type upward struct {
+	net.Conn
+	link   *slowLink
+	number int64
+}
+
+func (u *upward) Write(sent []byte) (int, error) {
+	if u.number == 0 && bytes.HasPrefix(sent, []byte("GET /sync?watch=")) {
+		u.number = -1
+	} else if u.number == 0 {
+		u.number = u.link.sockets.Load()
+	} else if u.number == u.link.deaf.Load() {
+		return len(sent), nil
+	}
+	return u.Conn.Write(sent)
+}
+
 func (l *slowLink) carry(near net.Conn, node string) {
 	defer near.Close()
 	far, err := net.Dial("tcp", node)
@@ -59,7 +78,7 @@ func (l *slowLink) carry(near net.Conn, node string) {
 		return
 	}
 	defer far.Close()
-	go func() { _, _ = io.Copy(far, io.TeeReader(near, l)); far.Close() }()
+	go func() { _, _ = io.Copy(&upward{Conn: far, link: l}, io.TeeReader(near, l)); far.Close() }()
 	packets := make(chan []byte, 1<<14)
 	go func() {
 		defer close(packets)
@@ -103,6 +122,18 @@ func TestAWriteIsSavedThoughItTakesLongerToSendThanATokenLasts(t *testing.T) {
 	token := func(context.Context) (string, error) { return sign(1, 10*time.Second, nil), nil }
 	u := w.connect(1, client.Options{Addrs: []string{link.addr}, Token: token})
 	u.save(client.Insert("doc", client.Values{"id": 0, "body": strings.Repeat("x", 400_000)}))
+}
+
+func TestAClientLeavesASocketThatLosesItsMessages(t *testing.T) {
+	t.Parallel()
+	w := start(t, openTables("CREATE TABLE todo (id int PRIMARY KEY)", "todo"), devcluster.Options{})
+	link := w.startSlowLink()
+	u := w.connect(1, client.Options{Addrs: []string{link.addr}})
+	u.save(client.Insert("todo", client.Values{"id": 1}))
+	link.deaf.Store(link.sockets.Load())
+	if u.save(client.Insert("todo", client.Values{"id": 2})); !strings.Contains(u.closed(), "does not get the client's messages") {
+		t.Errorf("its sockets ended with %s", u.closed())
+	}
 }
 
 func TestALongFirstLoadComesOverOneSocket(t *testing.T) {

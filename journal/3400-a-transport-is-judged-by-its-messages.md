@@ -42,4 +42,4 @@ From the first dial until a load, 101 writes and a later commit are done, on thr
 ## What remains
 
 - A client whose small frames are over 10 s behind in a proxy's buffer cannot tell that from a lost question, and moves to HTTP.
-- The Go client, and so Dart and Kotlin, has only sockets.
+- The Go client, and so Dart and Kotlin, has only sockets. It used to stay on one that lost its messages, with its writes pending until the token expired. It now asks too, and tries another after 20 s without a receipt, as does a TypeScript client without `fetch`. Neither can ask whether the node is calm, so they wait twice as long.

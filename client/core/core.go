@@ -56,9 +56,9 @@ type Effects struct {
 	Dial   string             // if set, open Socket to this address
 	Query  string             // and give its URL this query
 	Send   []protocol.Message // on Socket
-	// TakesParts says that Socket's node takes a message in parts. GotParts, unless it is 0, is how many it has read.
+	// TakesParts says that Socket's node takes a message in parts. Got, if set, is its latest receipt for those.
 	TakesParts bool
-	GotParts   uint64
+	Got        *protocol.Got
 
 	Spare      uint64           // a second socket that may take the place of the present one, or 0
 	DialSpare  string           // if set, open Spare to this address

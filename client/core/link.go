@@ -22,11 +22,19 @@ func (c *Core) Disconnected(now time.Time, socket uint64, reason error) {
 	c.followLink()
 }
 
+// GiveUp leaves a socket that brings frames, but does not work otherwise, for another node.
+func (c *Core) GiveUp(now time.Time, socket uint64, reason error) {
+	if c.driver.now = now; socket == c.socket {
+		c.driver.link.Leave(now, reason)
+		c.followLink()
+	}
+}
+
 // followLink does what the link has decided. It must follow each call that may change the link's sockets.
 func (c *Core) followLink() {
 	e, out := c.driver.link.Take(), &c.driver.out
 	if e.Socket != c.socket { // what was meant for the former socket goes with it
-		c.socket, c.welcome, out.Dial, out.Send, out.GotParts = e.Socket, nil, "", nil, 0
+		c.socket, c.welcome, out.Dial, out.Send, out.Got = e.Socket, nil, "", nil, nil
 		if e.Socket == c.spare {
 			out.Dial, out.Query = out.DialSpare, out.SpareQuery
 		}

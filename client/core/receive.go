@@ -69,7 +69,7 @@ func (c *Core) receiveMessage(frame []byte) error {
 			c.welcome.Line = m.Line
 		}
 	case *protocol.Got:
-		c.driver.out.GotParts = m.Parts
+		c.driver.out.Got = m
 	case *protocol.NeedContent:
 		c.driver.send(&protocol.Have{Content: c.synced.content(c.driver.link.Brief(true))})
 	case *protocol.Verify:

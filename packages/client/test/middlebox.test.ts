@@ -54,6 +54,15 @@ test("a client syncs behind proxies that fail in each direction and at each step
   await Promise.all([...runs, expect.poll(() => [...stuck], { timeout: 100_000 }).toEqual([])]);
 });
 
+test("a client that has only sockets leaves one that loses its messages", async () => {
+  const { rig, connect } = await startWorld(SQL, ["note"]);
+  const box = await startMiddlebox(rig.addresses[0]!, { way: "up", harm: "hold", after: 0 });
+  const client = connect({ url: box.address });
+  await expect.poll(() => client.status.current.connection).toBe("online");
+  box.harm = undefined;
+  expect(await client.insert("note", { id: 1 }).outcome).toMatchObject({ status: "saved" });
+});
+
 test("a client stays on its socket while a slow link or a slow node moves its bytes", async () => {
   const world = await startWorld(`${SQL}; CREATE TABLE held (id int PRIMARY KEY, body text)`, ["note", "held"]);
   const [up, down, plain] = await Promise.all([

@@ -19,7 +19,7 @@ import {
 } from "./limits.ts";
 import { between, type Nodes } from "./nodes.ts";
 import { newPath } from "./path.ts";
-import { openTunnel, probe, withParam, type Probed } from "./tunnel.ts";
+import { openTunnel, probe, withParam } from "./tunnel.ts";
 import { newWire, type WireListener } from "./wire.ts";
 
 export interface Means {
@@ -246,10 +246,11 @@ export function newTransport({ Socket, fetch: send }: Means, nodes: Nodes, event
     /** A connection has been silent for so long. */
     silent: ({ overHttp }: Route, ms: number) => void (overHttp && path.stalled(ms)),
 
-    /** The node does not hear the client, and `still` says whether that lasts. Returns whether to leave the connection. */
-    async deaf({ at, overHttp }: Route, still: () => boolean): Promise<boolean> {
-      const probed: Probed = send ? await ask(at) : "slow";
-      if (probed === "slow" || !still()) return false;
+    /** The node does not hear the client, for so many times its patience. Returns whether to leave the connection. */
+    async deaf({ at, overHttp }: Route, overdue: () => number): Promise<boolean> {
+      if (!send) return overdue() > 1; // it cannot ask whether the node is just slow
+      const probed = await ask(at);
+      if (probed === "slow" || !overdue()) return false;
       if (probed === "blocked" || overHttp) return true;
       fallBack(at, true);
       return false;

@@ -302,10 +302,10 @@ export function newLink(addresses: readonly string[], means: Means, listener: Li
       link.quickBeatMs = clamp(quick_beat_ms, 0, link.beatMs);
       link.node = node;
       const connection = present!;
-      const still = () => connection === present && uplink!.overdue;
+      const overdue = () => (connection === present ? uplink!.overdue : 0);
       return (uplink = newUplink(!!parts, link, {
         awaits: () => !!listener.awaits?.(),
-        unheard: async () => (await transport.deaf(connection, still)) && link.hangUp(unheard, true),
+        unheard: async () => (await transport.deaf(connection, overdue)) && link.hangUp(unheard, true),
       }));
     },
 

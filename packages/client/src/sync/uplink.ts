@@ -46,7 +46,7 @@ export function newUplink(takesParts: boolean, owner: Owner, events: Events) {
 
   function overdue(): void {
     wait();
-    uplink.overdue = true;
+    uplink.overdue++;
     events.unheard();
   }
 
@@ -75,8 +75,8 @@ export function newUplink(takesParts: boolean, owner: Owner, events: Events) {
   }
 
   const uplink = {
-    /** Since `unheard`, nothing has shown that the path is only slow. */
-    overdue: false,
+    /** How often `unheard` has been called since anything showed that the path is only slow. */
+    overdue: 0,
 
     /** All that matters of what was sent is known to have arrived. */
     get clear(): boolean {
@@ -121,7 +121,7 @@ export function newUplink(takesParts: boolean, owner: Owner, events: Events) {
 
     /** The answer may be behind something long that is coming from the node. */
     excuse(): void {
-      uplink.overdue = false;
+      uplink.overdue = 0;
       wait();
     },
 
