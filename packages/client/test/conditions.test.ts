@@ -164,6 +164,7 @@ test("a part of a row counts as seen beside a rejected write that hid nothing", 
   await client.preload(q.doc).complete;
   const options = { ...onVersion, seen: { id: 1, version: 1 } };
   expect(await codes([client.update("doc", { id: 1, body: "bad", version: 2 }, options)])).toEqual(["constraint"]);
+  expect(await codes([client.update("doc", { id: 1, body: "bad", version: 1 })])).toEqual(["constraint"]);
   expect(await codes([client.update("doc", { id: 1, body: "good", version: 2 }, options)])).toEqual(["saved"]);
 });
 

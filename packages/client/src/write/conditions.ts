@@ -125,7 +125,8 @@ function onCopy(screen: Screen, subject: Subject, { columns, seen }: Condition, 
   const kept = screen.kept.all().flatMap(({ body }) => {
     const ops = body.ops?.filter((op) => tableOf(op) === name && isTheRow(op.row)) ?? [];
     const [given, expected] = [false, true].map((expects) => spellOps(ops.filter((op) => !!op.expect === expects)));
-    return (ops[0] && isSuspect(of, given!, expected!) && nameOf(body)) || [];
+    const repeated = ops.flatMap((op) => op.same ?? []).map((column) => [column, given!.get(column)] as const);
+    return (ops[0] && isSuspect(of, given!, new Map([...repeated, ...expected!])) && nameOf(body)) || [];
   });
   const after = new Set([...suspects(of, screen.settled.failed, isCurrent ? [] : screen.pending), ...kept]);
   const values = expect(seen!, shown?.names, shown?.origin);

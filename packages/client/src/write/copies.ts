@@ -95,7 +95,7 @@ export function suspects(of: Copied, failed: Iterable<Laid>, pending: readonly G
   });
 }
 
-/** The same of a failed write that this tab has never shown, by the values that it gave and those that it expected. */
+/** The same of a failed write that this tab has never shown, by the values that it gave and those that it had found. */
 export function isSuspect(of: Copied, given: Spelled, expected: Spelled): boolean {
   const { copy, columns, now } = of;
   const has = (column: string) => given.has(column) && copy.get(column) === given.get(column);
