@@ -1,7 +1,9 @@
 package core
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"maps"
 	"slices"
 
@@ -26,7 +28,7 @@ func (qs *queries) convertParams(q *openQuery) {
 	}
 	converted := q.Query
 	converted.Params = qs.synced.replica.ParamsFor(q.Query.Query, q.given, q.knows.Params)
-	if sameParams(converted.Params, q.Params) {
+	if maps.EqualFunc(converted.Params, q.Params, func(a, b json.RawMessage) bool { return bytes.Equal(a, b) }) {
 		return
 	}
 	size, err := measure(converted, maxBodyBytes)

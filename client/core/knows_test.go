@@ -10,7 +10,7 @@ import (
 
 func TestAnAnswerThatLacksAKnownColumnHasNoRowsAndIsNeverComplete(t *testing.T) {
 	h := liveHarness(t)
-	id := h.open(`{"from": "note", "limit": 5}`) // no node has answered it
+	id := h.open(allNotes)
 	h.SetKnows(id, &replica.Knows{Columns: []replica.KnownColumn{{Name: "id"}, {Name: "body", Null: true}}})
 	h.take()
 	h.shows(id, "partial")

@@ -59,10 +59,9 @@ type queries struct {
 	// patched says that the states are true of the replica. Until then, any query may have been complete in an earlier run.
 	patched bool
 	lastID  uint32
-	unsent  []uint32     // open, and unknown to the present socket
-	waiting []uint32     // open, refused, and not yet tried again
-	vouched []*openQuery // those that have a twin
-	closing []uint32     // closed, and open on the present socket; these are the node's ids
+	unsent  []uint32 // open, and unknown to the present socket
+	waiting []uint32 // open, refused, and not yet tried again
+	closing []uint32 // closed, and open on the present socket; these are the node's ids
 
 	inherited []asked // from the last run, until a first patch
 }
@@ -92,10 +91,6 @@ type openQuery struct {
 	forgotten bool      // the node has refused it and does not keep it
 	retryAt   time.Time // set while it is in queries.waiting
 
-	fresh bool // it has had no result yet
-	// twin is the same query, which was complete when this was opened. It vouches for this one until a node has answered that.
-	twin *openQuery
-
 	asked   *asked // once it has been stored
 	knows   *replica.Knows
 	given   replica.Values // the program's params, if those that are sent may have been converted
@@ -113,7 +108,7 @@ const (
 // Queries opened between two calls of Take share a message, and so a patch when they can.
 func (c *Core) Open(text json.RawMessage, params replica.Values) (id uint32, err error) {
 	qs := &c.queries
-	q := &openQuery{Query: protocol.Query{ID: qs.lastID + 1, Query: query.WithAssertions(text), Params: params}, stale: true, changed: true, fresh: true}
+	q := &openQuery{Query: protocol.Query{ID: qs.lastID + 1, Query: query.WithAssertions(text), Params: params}, stale: true, changed: true}
 	if q.size, err = measure(q.Query, maxBodyBytes); err != nil {
 		return 0, fmt.Errorf("query: %w", err)
 	}
@@ -177,7 +172,7 @@ func (qs *queries) forHello() (list []protocol.Query, rest []uint32) {
 	room, bytes := protocol.MaxUnanswered, 0
 	for _, id := range slices.Sorted(maps.Keys(qs.open)) {
 		q := qs.open[id]
-		answered := q.isAnswered()
+		answered := q.result.State == Complete
 		switch {
 		case !q.alive():
 		case room == 0 && !answered, bytes+q.size > protocol.MaxHelloBytes/2: // the other half is for the replica
@@ -199,7 +194,7 @@ func (qs *queries) room() int {
 	}
 	room := protocol.MaxUnanswered + len(qs.unsent)
 	for _, q := range qs.open {
-		if q.alive() && !q.isAnswered() {
+		if q.alive() && q.result.State != Complete {
 			room--
 		}
 	}
@@ -276,11 +271,7 @@ func (qs *queries) receiveStates(p *protocol.Patch) {
 		default:
 			q.awaitAnswer()
 		}
-		if q := qs.byWire[s.ID]; q != nil {
-			q.twin = nil
-		}
 	}
-	qs.reviewTwins()
 }
 
 // receiveRefusal plans the next try, whatever the reason: a migration, a declaration, other claims, fewer rows or another
@@ -362,7 +353,6 @@ func (q *openQuery) alive() bool { return !q.forgotten }
 // refreshAnswers runs again the queries that a changed row could concern, and reports those whose result differs.
 func (qs *queries) refreshAnswers() {
 	uncertain := false
-	qs.findTwins()
 	if qs.synced.replica != nil {
 		qs.synced.replica.CompleteQueries = qs.complete
 		uncertain = qs.synced.replica.HasUncertainRead()
