@@ -14,7 +14,8 @@ import (
 // A mutator is plain if its backend says so: it uses only the operations of its transaction, on inert tables, and waits for
 // nothing else. It cannot tell that a transaction has other writes, so plain mutators share one as row operations do.
 
-// slowGroup is the time beyond which groups of mutators shrink. Each statement is a round trip, and Postgres may be far away.
+// slowGroup is the time beyond which groups of mutators shrink, unless they have waited far longer for their turn. Each
+// statement is a round trip, and Postgres may be far away.
 const slowGroup = 5 * batchTime
 
 // plainCalls is what a request for one transaction needs of a batch.
@@ -72,6 +73,7 @@ func (w *Writer) mutateGroup(ctx context.Context, g *group) bool {
 	}
 	defer leave()
 	g.close()
+	waited := time.Since(sinceOf(ctx))
 	request, sessions := mutator.Request{Client: first.ticket.Client}, []string{}
 	for _, m := range g.members {
 		request.Together, sessions = append(request.Together, m.calls...), append(sessions, m.sessions...)
@@ -85,7 +87,7 @@ func (w *Writer) mutateGroup(ctx context.Context, g *group) bool {
 		g.took = took + 1
 	}
 	g.blame(answer.Culprit)
-	return g.took > 0 && took < slowGroup
+	return g.took > 0 && took < max(slowGroup, min(waited/2, longestShared))
 }
 
 func (b *backend) isPlain(name string) bool {

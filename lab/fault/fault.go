@@ -56,6 +56,8 @@ var faults = map[string]fault{
 	"restart-postgres":  {inject: restartPostgres, touches: postgres, least: 12},
 	"failover-postgres": {inject: failOverPostgres, touches: postgres, needs: standby, least: 12},
 	"lose-slot":         {inject: loseSlot, touches: postgres, least: 8},
+	busyPostgresName:    {inject: busyPostgres, touches: postgres, least: 50},
+	writeOutageName:     {inject: writeOutage, touches: postgres, least: 60},
 	newEpochName:        {inject: endEpoch, touches: postgres, least: 8},
 	migrateName:         {inject: migrate, touches: schema, least: 60},
 	"slow-clients":      {inject: slowClients, needs: slowReaders, least: 20, proof: onlyTheSlowWaited},

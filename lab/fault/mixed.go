@@ -29,7 +29,7 @@ func mixable() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool {
 		return faults[name].needs&(smallDisks|slowReaders) != 0 || strings.HasPrefix(name, migrateName) ||
 			strings.HasPrefix(name, "cut-from-") || name == wipeAllName || name == newEpochName ||
-			name == stormName || name == slowMachineName
+			name == stormName || name == slowMachineName || name == busyPostgresName || name == writeOutageName
 	})
 }
 

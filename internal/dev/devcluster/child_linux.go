@@ -52,3 +52,26 @@ func (p *Process) PinToOneCore() (unpin func() error, err error) {
 	}
 	return func() error { return confine(&all) }, confine(&one)
 }
+
+// ShareOneCore confines some processes of one thread each, and those that they fork, to the last of this one's cores. Unpin
+// frees those that pids names by then.
+func ShareOneCore(pids func() []int) (unpin func(), err error) {
+	var all, one unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &all); err != nil {
+		return nil, err
+	}
+	for cpu, left := 0, all.Count(); left > 0; cpu++ {
+		if all.IsSet(cpu) {
+			left--
+			one.Zero()
+			one.Set(cpu)
+		}
+	}
+	confine := func(set *unix.CPUSet) {
+		for _, pid := range pids() {
+			_ = unix.SchedSetaffinity(pid, set) // it may have ended
+		}
+	}
+	confine(&one)
+	return func() { confine(&all) }, nil
+}

@@ -17,3 +17,6 @@ func startChild(cmd *exec.Cmd, cpus []int) error {
 
 // PinToOneCore needs Linux.
 func (p *Process) PinToOneCore() (unpin func() error, err error) { return nil, errors.ErrUnsupported }
+
+// ShareOneCore needs Linux.
+func ShareOneCore(func() []int) (unpin func(), err error) { return nil, errors.ErrUnsupported }

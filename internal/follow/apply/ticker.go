@@ -323,7 +323,7 @@ func (t *Ticker) Run(ctx context.Context, sink Sink) error {
 		}
 		if age > skewSuspectAge && began.Sub(t.compared) > compareEvery {
 			t.compared = began
-			go t.walEnd(ctx)
+			go t.compareClocks(ctx)
 		}
 		if t.config.Pace == nil || tick.More || len(t.rest) > 0 {
 			continue
@@ -334,10 +334,14 @@ func (t *Ticker) Run(ctx context.Context, sink Sink) error {
 	}
 }
 
-// walEnd returns a position that no commit so far is past, and the history that it is in. It also compares the clocks.
-func (t *Ticker) walEnd(ctx context.Context) (position, history uint64, _ error) {
+func (t *Ticker) compareClocks(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, retry.AskTimeout)
 	defer cancel()
+	_, _, _ = t.walEnd(ctx) // the next comparison will do
+}
+
+// walEnd returns a position that no commit so far is past, and the history that it is in. It also compares the clocks.
+func (t *Ticker) walEnd(ctx context.Context) (position, history uint64, _ error) {
 	now, err := t.feed.Upstream.Now(ctx)
 	if err == nil {
 		t.progress.clock.compare(now.Clock, time.Now())

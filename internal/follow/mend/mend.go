@@ -104,8 +104,13 @@ func (m *Mender) Cross(ctx context.Context, gap error, known uint64) error {
 	watch := phases.Start()
 	ctx = phases.With(ctx, watch)
 	m.mending.Store(true)
+	patience := pg.Patience{Least: 2 * retry.AskTimeout} // it has two questions, at least
 	for pause := (retry.Backoff{Most: retry.MostPause}); ; {
-		base, err := m.findBase(ctx, known)
+		var base *snapshot.Base
+		err := patience.Try(ctx, func(ctx context.Context) (err error) {
+			base, err = m.findBase(ctx, known)
+			return err
+		})
 		watch.End("base")
 		if err == nil {
 			if m.arrival != nil {
@@ -209,8 +214,6 @@ func (m *Mender) forked() string {
 }
 
 func (m *Mender) findBase(ctx context.Context, known uint64) (*snapshot.Base, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*retry.AskTimeout) // it has two questions, at least
-	defer cancel()
 	db, version, schema := m.config.Upstream, m.config.Copy.Version(), m.config.Copy.Origin().Epoch.Schema
 	line := m.config.Copy.Line()
 	if now, err := epochs.HistoryOfCopy(ctx, db, m.feed.Epoch, line, version); err != nil { // or mending would keep what Postgres has lost

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"time"
+
+	"github.com/levada-sync/levada/internal/pg"
 )
 
 const (
@@ -51,11 +53,9 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 
 // Ask asks Postgres until it answers.
 func Ask(ctx context.Context, logger *slog.Logger, ask func(context.Context) error) error {
-	logged := time.Now()
+	logged, patience := time.Now(), pg.Patience{Least: AskTimeout}
 	for pause := (Backoff{Most: time.Second}); ; {
-		attempt, cancel := context.WithTimeout(ctx, AskTimeout)
-		err := ask(attempt)
-		cancel()
+		err := patience.Try(ctx, ask)
 		if err == nil {
 			return nil
 		}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/pg"
 )
 
 // The table is kept within its bound in two ways. Once records fill a share of it the oldest are deleted, which leaves
@@ -52,7 +54,7 @@ func (s *Store) probeUntil(ctx context.Context, done <-chan struct{}, gap time.D
 		case <-ctx.Done():
 			return
 		case <-time.After(rand.N(gap)):
-			_ = s.attempt(ctx, "write", collectTimeout, ping)
+			_ = s.attempt(ctx, "write", &pg.Patience{Least: collectTimeout}, ping)
 			s.logins.Forget()
 		}
 	}
@@ -68,7 +70,7 @@ func (s *Store) collect(ctx context.Context, retention time.Duration, most int64
 			limit += retention / 10
 		}
 		// The next round makes up for a failure.
-		_ = s.attempt(ctx, "write", collectTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+		_ = s.attempt(ctx, "write", &pg.Patience{Least: collectTimeout}, func(ctx context.Context, conn *pgx.Conn) error {
 			var size int64
 			if err := conn.QueryRow(ctx, sizeSQL).Scan(&size); err != nil {
 				return err

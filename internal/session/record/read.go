@@ -130,7 +130,7 @@ func (s *Store) answer(ctx context.Context, batch []*read) {
 		clients[i] = r.client
 	}
 	values := make(map[string]storedValue, len(batch))
-	_ = s.attempt(ctx, "read", statementTimeout, func(ctx context.Context, conn *pgx.Conn) error { // or they are missing
+	_ = s.attempt(ctx, "read", &s.reading, func(ctx context.Context, conn *pgx.Conn) error { // or they are missing
 		rows, err := conn.Query(ctx, readSQL, clients)
 		if err != nil {
 			return err

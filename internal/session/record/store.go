@@ -15,6 +15,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/pghosts"
 	"github.com/levada-sync/levada/internal/sys/took"
 )
@@ -48,6 +49,8 @@ type Store struct {
 	reads    chan *read
 	values   []byte // of the batch being written
 
+	writing, reading pg.Patience
+
 	mayInstall func(context.Context) error // as in Config
 
 	failing atomic.Bool // the latest statement failed
@@ -76,6 +79,7 @@ func Open(cfg Config) (*Store, error) {
 		reads:   make(chan *read, maxWaitingReads),
 		closing: make(chan struct{}), flushed: make(chan struct{}),
 	}
+	s.writing.Least, s.reading.Least = statementTimeout, statementTimeout
 	s.running.Go(func() { s.writeBehind(ctx) })
 	s.running.Go(func() { s.answerReads(ctx) })
 	s.running.Go(func() {

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/pghosts"
 )
 
@@ -52,10 +53,8 @@ func (s *Store) lend(ctx context.Context, job string, run statement) error {
 }
 
 // attempt runs a statement, first making the table if it turns out to be missing, and notes whether the database works.
-func (s *Store) attempt(parent context.Context, job string, timeout time.Duration, run statement) error {
-	ctx, cancel := context.WithTimeout(parent, timeout)
-	defer cancel()
-	err := s.lend(ctx, job, func(ctx context.Context, conn *pgx.Conn) error {
+func (s *Store) attempt(parent context.Context, job string, patience *pg.Patience, run statement) error {
+	installing := func(ctx context.Context, conn *pgx.Conn) error {
 		err := run(ctx, conn)
 		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == undefinedTable {
 			if err = s.install(ctx, conn); err == nil {
@@ -63,7 +62,8 @@ func (s *Store) attempt(parent context.Context, job string, timeout time.Duratio
 			}
 		}
 		return err
-	})
+	}
+	err := patience.Try(parent, func(ctx context.Context) error { return s.lend(ctx, job, installing) })
 	if parent.Err() != nil {
 		return err
 	}

@@ -82,7 +82,7 @@ func (s *Store) write(ctx context.Context, batch []*entry) error {
 		sizes[i] = int32(len(s.values)) - starts[i]
 	}
 	var accepted []string
-	err := s.attempt(ctx, "write", statementTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+	err := s.attempt(ctx, "write", &s.writing, func(ctx context.Context, conn *pgx.Conn) error {
 		rows, err := conn.Query(ctx, writeSQL, clients, fences, steps, starts, sizes, s.values)
 		if err == nil {
 			accepted, err = pgx.CollectRows(rows, pgx.RowTo[string])

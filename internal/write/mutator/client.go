@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +49,34 @@ type Client struct {
 	fresh       *http.Client // opens a new connection for each request
 
 	heedsOptional atomic.Bool
+	line          line
+}
+
+// line follows the order in which a backend answers.
+type line struct {
+	mu           sync.Mutex
+	sent, latest int64     // the numbers of the last request, and of the latest of those that were answered
+	moved        time.Time // when any was
+}
+
+func (l *line) join() (number int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sent++
+	return l.sent
+}
+
+func (l *line) answered(number int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.latest, l.moved = max(l.latest, number), time.Now()
+}
+
+// has reports whether a request seems to be waiting for its turn.
+func (l *line) has(number int64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.latest < number && time.Since(l.moved) < HedgeAfter
 }
 
 // HeedsOptional reports whether the backend has said that it heeds Request.Optional.
@@ -79,7 +108,8 @@ type Claim struct {
 //
 // HTTP cannot tell such a connection from a slow mutator, but Postgres can: a backend that is at work has claimed the
 // write's id. If it has not, the request goes out again on a new connection, and the first answer counts. The ledger
-// lets only one of the two take effect.
+// lets only one of the two take effect. But a request is only in line while the backend keeps answering those before it, and
+// none after it. Sending all of those twice would double the line.
 //
 // A backend may need several runs to come to a rejection, which only its answer tells of. So each run that Postgres shows gets
 // the full time.
@@ -98,6 +128,7 @@ func (c *Client) Ask(ctx context.Context, body Request, look func() Claim) (Answ
 		}()
 		return replied
 	}
+	number := c.line.join()
 	original, hedge := post(c.pooled), (<-chan reply)(nil)
 	for ticks, late := time.Tick(HedgeAfter), time.After(Timeout); ; {
 		select {
@@ -108,6 +139,9 @@ func (c *Client) Ask(ctx context.Context, body Request, look func() Claim) (Answ
 			}
 			late = time.After(left)
 		case r := <-original:
+			if r.err == nil {
+				c.line.answered(number)
+			}
 			return r.answer, r.err
 		case r := <-hedge:
 			if hedge = nil; r.err == nil {
@@ -115,7 +149,7 @@ func (c *Client) Ask(ctx context.Context, body Request, look func() Claim) (Answ
 				return r.answer, nil
 			}
 		case <-ticks:
-			if hedge == nil && !look().Held {
+			if hedge == nil && !c.line.has(number) && !look().Held {
 				hedge = post(c.fresh)
 			}
 		}
