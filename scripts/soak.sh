@@ -10,7 +10,7 @@ cd "$(dirname "$0")/.." || exit
 : "${OUT:=bin/soak}" "${JOBS:=1}" "${WORKLOADS:=tallyboard quaydesk}"
 : "${FAULTS=kill-node pause-node cut-node cut-from-log cut-from-postgres wipe-node wipe-all-nodes stale-disk corrupt-disk full-disk kill-tailer pause-tailer
 	kill-log pause-log pause-log-machine wipe-log kill-records wipe-records restart-postgres failover-postgres lose-slot new-epoch
-	slow-clients overload slow-machine storm rolling-restart bad-links power-cut replace-machine
+	slow-clients overload slow-machine storm busy-postgres write-outage rolling-restart bad-links power-cut replace-machine
 	kill-records+restart-postgres kill-records+lose-slot wipe-records+failover-postgres mixed hostile hostile-declared
 	migrate migrate-no-trigger migrate+cut-node+kill-tailer migrate+power-cut migrate+overload
 	guests:kill-node guests:cut-node guests:pause-node guests:wipe-records guests:lose-slot guests:failover-postgres

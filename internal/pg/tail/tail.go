@@ -18,6 +18,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/internal/pg/stream"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 	"github.com/levada-sync/levada/internal/sys/phases"
 )
 
@@ -146,9 +147,11 @@ func (s *Source) Tail(ctx context.Context, options Options) (*Tail, error) {
 	return t.begin(ctx), nil
 }
 
+func queuedBytes() int64 { return int64(mapped.Fit(maxQueuedBytes)) }
+
 func (t *Tail) begin(ctx context.Context) *Tail {
 	t.queue, t.done = make(chan row.Transaction, maxQueued), make(chan struct{})
-	t.room = semaphore.NewWeighted(maxQueuedBytes)
+	t.room = semaphore.NewWeighted(queuedBytes())
 	t.confirmed.Store(t.start)
 	if t.source.furthest.Load() > t.epoch.WALEnd { // it is of a history that Postgres has lost
 		t.source.furthest.Store(0)
@@ -314,7 +317,7 @@ func weight(ops []row.Op) (bytes int64) {
 	for i := range ops {
 		bytes += int64(unsafe.Sizeof(ops[i])) + int64(len(ops[i].Key)+len(ops[i].Row))
 	}
-	return min(bytes, maxQueuedBytes)
+	return min(bytes, queuedBytes())
 }
 
 // Epoch returns the epoch of every commit that the Tail gives, with the schema at Start.

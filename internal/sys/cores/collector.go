@@ -48,9 +48,18 @@ func SpaceCollections() {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	spaced.Store(true)
+	if !spaced.Swap(true) {
+		limitHeap(mapped.Memory())
+	}
 	setPace()
 	runtime.AddCleanup(new(*int), func(struct{}) { SpaceCollections() }, struct{}{})
+}
+
+// limitHeap has collections come sooner when garbage would fill the memory. The rest is for what lies outside the heap.
+func limitHeap(memory int64) {
+	if memory > 0 && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memory / 4 * 3)
+	}
 }
 
 // pacing keeps an older pace from replacing a newer one.
