@@ -102,12 +102,16 @@ func (a *SchemaAdapter) migrate(later *row.Schema, before Snapshot) {
 			a.tables = append(a.tables, &oldTable{t, lostColumns{table: t}})
 		}
 	}
-	a.latest = later
+	if a.latest = later; len(a.tables) == 0 {
+		return
+	}
+	r := before.Reader() // for all tables, since it costs something for each that has lost a column
+	defer r.Close()      // nothing is read, so nothing fails
 	for _, t := range a.tables {
 		if t.left != nil {
 			t.left = t.left.Narrow(later)
 		}
-		if t.left != nil && (t.losesLocalIndex(before, later) || t.hasWithdrawnColumn(later)) {
+		if t.left != nil && (t.losesLocalIndex(r, later) || t.hasWithdrawnColumn(later)) {
 			t.left = nil
 		}
 		var lost []int
@@ -131,9 +135,7 @@ func (t *oldTable) hasWithdrawnColumn(later *row.Schema) bool {
 
 // losesLocalIndex is Narrow's test of the table's own indexes, for the local ones: it reports whether a plan may be
 // keeping its rows in the order of one that the later schema cannot keep.
-func (t *oldTable) losesLocalIndex(before Snapshot, later *row.Schema) bool {
-	r := before.Reader()
-	defer r.Close() // nothing is read, so nothing fails
+func (t *oldTable) losesLocalIndex(r Reader, later *row.Schema) bool {
 	lost := func(s row.Sort) bool {
 		return slices.ContainsFunc(t.table.Stored(s.Column), func(column int) bool { return t.left.Columns[column].Name == "" })
 	}

@@ -12,6 +12,7 @@ package apply
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -74,6 +75,7 @@ type Ticker struct {
 	needsRollback bool              // the copy is inside a transaction, or failed to apply one
 	stored        []byte            // the configuration of the copy's schema, as row.Schema.Stored
 	needsSave     bool              // the copy on the disk may have an earlier one
+	migrated      *row.Schema       // the latest of the unfinished commit, if that has had any
 	overgrown     []*row.Table      // as in the last tick
 	askedToHide   time.Time         // those tables
 	compared      time.Time
@@ -224,8 +226,9 @@ func (t *Ticker) saveConfiguration(tick store.Tick) {
 	if tick.Schema != nil && !bytes.Equal(tick.Schema.Stored, t.stored) {
 		t.stored, t.needsSave = tick.Schema.Stored, true
 	}
-	if tick.Schema != nil {
-		t.config.Migrated(tick.Schema)
+	if t.migrated = cmp.Or(tick.Schema, t.migrated); t.migrated != nil && !tick.More { // one commit may have hundreds
+		t.config.Migrated(t.migrated)
+		t.migrated = nil
 	}
 	if t.needsSave && !tick.More {
 		t.needsSave = t.copy.Sync() != nil // a disk that refuses the copy fails the next Apply

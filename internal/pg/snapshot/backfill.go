@@ -46,6 +46,7 @@ type Backfiller struct {
 	Try func(what string, err error)
 
 	backfills  map[uint32]*backfill // by birth
+	ended      []*backfill          // whose last chunk this step has sent
 	chunksSent uint64               // what Chunks will return once every chunk so far has come back
 }
 
@@ -64,6 +65,14 @@ func (b *Backfiller) Step(s *schema.State) (moved bool) {
 			b.Try("backfill "+name, err)
 			moved = moved || step
 		}
+	}
+	ended := b.ended
+	b.ended = nil
+	if len(ended) > 1 && b.finish(ended...) == nil {
+		return moved
+	}
+	for _, f := range ended { // or one table that a migration has locked would keep all hidden
+		b.Try("backfill "+f.name, b.finish(f))
 	}
 	return moved
 }
@@ -132,7 +141,8 @@ func (b *Backfiller) backfill(s *schema.State, e *schema.Entry) (moved bool, err
 		f.logged = time.Now()
 	}
 	if atEnd {
-		return true, b.finish(f)
+		b.ended = append(b.ended, f)
+		return true, nil
 	}
 	b.await(func() bool { return b.Chunks()+chunksAhead > b.chunksSent })
 	pg.Pause(b.Running, time.Duration(count)*time.Second/time.Duration(b.Rate)-time.Since(began))
@@ -190,23 +200,35 @@ func (b *Backfiller) backfillOf(s *schema.State, shadow *row.Table) (*backfill, 
 	return b.backfills[shadow.Birth], nil
 }
 
-// finish notes that the table is whole, unless some row was missed. All that were missed before the last chunk are
-// known once the stream is past it; and a table that lacks no row then lacks none later.
-func (b *Backfiller) finish(f *backfill) error {
+// finish notes that the tables which have ended are whole, but for those of which some row was missed. All that were missed
+// before the last chunk are known once the stream is past it; and a table that lacks no row then lacks none later.
+// It does so in one commit, since each schema costs every node time for all tables.
+func (b *Backfiller) finish(ended ...*backfill) error {
+	var births []uint32
+	for _, f := range ended {
+		births = append(births, f.birth)
+	}
 	var position uint64
 	if err := b.Conn.QueryRow(b.Running, "select pg_current_wal_insert_lsn() - '0/0'").Scan(&position); err != nil {
 		return err
 	}
 	b.await(func() bool { return b.Decoded() >= position })
-	tag, err := b.Conn.Exec(b.Running, `
+	rows, _ := b.Conn.Query(b.Running, `
 		with whole as (
-			delete from levada.fill using levada.epoch e where e.id = $1 and epoch = $1 and birth = $2 and ended
-				and not exists (select from levada.missed where birth = $2) returning name)
-		select levada.renote(name, jsonb_build_object('filled', $2::int8), false) from whole`, b.Epoch, f.birth)
-	if f.done = err == nil && tag.RowsAffected() > 0; f.done {
-		b.Log.Info("backfilled a table", "table", f.name)
+			delete from levada.fill f using levada.epoch e where e.id = $1 and epoch = $1 and birth = any ($2::int8[]) and ended
+				and not exists (select from levada.missed m where m.birth = f.birth) returning name, birth)
+		select birth, levada.renote(name, jsonb_build_object('filled', birth), false)::text from whole`, b.Epoch, births)
+	var birth uint32
+	var whole []uint32
+	_, err := pgx.ForEachRow(rows, []any{&birth, nil}, func() error { whole = append(whole, birth); return nil })
+	if err != nil {
+		return err
 	}
-	return err
+	for _, birth := range whole {
+		b.backfills[birth].done = true
+		b.Log.Info("backfilled a table", "table", b.backfills[birth].name)
+	}
+	return nil
 }
 
 func (b *Backfiller) await(done func() bool) {

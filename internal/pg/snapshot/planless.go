@@ -70,7 +70,8 @@ func (b *Backfiller) backfillPlanless(f *backfill, e *schema.Entry, cause planle
 		}
 	}
 	if err == nil {
-		return true, b.finish(f)
+		b.ended = append(b.ended, f)
+		return true, nil
 	}
 	_, failure := b.Conn.Exec(b.Running, fillEndedSQL, b.Epoch, f.birth, f.name, false)
 	return false, errors.Join(fmt.Errorf("%v (%v)", CannotBackfill(cause), err), failure)
