@@ -1028,3 +1028,6 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3400](3400-a-transport-is-judged-by-its-messages.md) A transport is judged by its messages
 - [3300](3300-writes-wait-after-lost-commits.md) Writes wait after lost commits
 - [3301](3301-resume-asks-what-it-cannot-know.md) Resume asks what it cannot know
+- [3340](3340-a-login-outlives-its-caller.md) A login outlives its caller
+- [3341](3341-fewer-connections-for-a-busy-postgres.md) Fewer connections for a busy Postgres
+- [3342](3342-ten-times-the-load.md) Ten times the load, on each retry and queue

@@ -13,7 +13,7 @@ import type { BackendMutators } from "./mutators.ts";
 import { PassedRows } from "./passed.ts";
 import { Contested } from "./reads.ts";
 import { catalogueReads, type Snapshot } from "./rewrites.ts";
-import { Session, type Pool } from "./session.ts";
+import { hasLine, Session, type Pool } from "./session.ts";
 import { baselineOf } from "./settings.ts";
 import { literal } from "./statement.ts";
 import { PostgresTransaction } from "./transaction.ts";
@@ -34,6 +34,8 @@ export interface HandlerOptions<S extends Schema> extends IsolationOptions {
 
 /** A mutator that waits longer for a lock frees its connection, and the node sends it again. */
 const lockTimeoutMs = 2000;
+/** It does so sooner while many wait for a connection, or one locked row would hold up every other user. */
+const lockTimeoutInLineMs = 250;
 
 /** Other writers queue behind a wait for a table. It ends before Postgres, after 1 s, would end one of them for a deadlock. */
 const tableTimeoutMs = 500;
@@ -176,7 +178,8 @@ export async function claim<S extends Schema>(
   plan: Plan,
 ) {
   const timeout = timeoutOf(options);
-  const lockTimeout = plan.lockTimeoutMs ?? lockTimeoutOf(options);
+  const longest = hasLine(options.pool) ? lockTimeoutInLineMs : Infinity;
+  const lockTimeout = plan.lockTimeoutMs ?? Math.min(lockTimeoutOf(options), longest);
   const holds = plan.held ? `; SET LOCAL lock_timeout = ${lockTimeout}; ${plan.held}` : "";
   const freezes = plan.tables ? `LOCK ${plan.tables} IN EXCLUSIVE MODE` : plan.freezes?.join("; ");
   const locks = freezes ? `; SET LOCAL lock_timeout = ${tableTimeoutMs}; ${freezes}` : "";

@@ -32,9 +32,16 @@ export interface Pool {
   connect(): Promise<Connection>;
 }
 
+type Counted = { options?: { max: number }; totalCount: number; idleCount: number; waitingCount: number };
+
+/** Whether so many wait for a `pg.Pool` that the last must outwait a whole round of its connections. */
+export function hasLine(pool: Pool): boolean {
+  const { options: { max = Infinity } = {}, waitingCount } = pool as Pool & Counted;
+  return waitingCount >= max;
+}
+
 /** Whether a `pg.Pool` can give a connection to a write that may hang, and still has a quarter, and at least six, for the others. */
 export function hasRoom(pool: Pool): boolean {
-  type Counted = { options?: { max: number }; totalCount: number; idleCount: number; waitingCount: number };
   const { options: { max = 0 } = {}, totalCount, idleCount, waitingCount } = pool as Pool & Counted;
   return max - totalCount + idleCount - waitingCount > Math.max(6, max / 4);
 }
