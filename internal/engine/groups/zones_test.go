@@ -204,9 +204,9 @@ func randomEventQuery(random *rand.Rand) string {
 	if cursor != "" {
 		cursor = `, "` + pick("after", "start") + `": ` + cursor
 	} else {
-		order = pick(order, by("day"), by("score"), by("calendar")+", "+order)
+		order = pick(order, order, order, by("day"), by("score"), by("calendar")+", "+order)
 	}
-	where := pick("true", test(), test(), `{"`+pick("and", "or")+`": [`+test()+`, `+test()+`]}`)
+	where := pick("true", "true", test(), test(), `{"`+pick("and", "or")+`": [`+test()+`, `+test()+`]}`)
 	return eventsBy(pick("day", "day", "day", "week", "month", "quarter", "year"),
 		fmt.Sprintf(`"where": %s, "order": [%s]%s, "limit": %d`, where, order, cursor, 1+random.IntN(8)))
 }
@@ -241,10 +241,10 @@ func TestRandomListsByDayHaveTheRowsOfASort(t *testing.T) {
 		c := newCalendar(t, madeUpZones{}, func(c *Config) {
 			c.Views.Env.Tuning.Tuning = access.Tuning{Greedy: true, SortBatch: random.IntN(4), Whim: seed % 2 * seed}
 		})
-		all := make([]row.Row, 200)
+		all, days := make([]row.Row, 200), []int64{2, 4, 10}[seed/2%3]
 		put := func(kind row.OpKind, id int) row.Op {
 			op := c.event(kind, id, random.IntN(3), random.IntN(6),
-				random.Int64N(int64(10+30*random.IntN(2))*day)-3*day)
+				(random.Int64N(days*day)-day)*int64(1+3*random.IntN(2)))
 			odd := []row.Cell{nil, row.AppendInt(nil, row.Infinity), row.AppendInt(nil, row.MinusInfinity),
 				row.AppendInt(nil, 1<<60)}
 			if i := random.IntN(int(2+seed%3*9) * len(odd)); i < len(odd) {
