@@ -50,3 +50,16 @@ The meter makes up what is still beyond twice. Long collated text is priced for 
 
 What cannot pause is one operation on one value. That is 77 ms for the average of numbers at Postgres's limit, 5 ms for each megabyte of JSON, and 45 ms for each megabyte of a rank in Levada's order of text.
 A client can write 2 MiB. A backend can store 32 MiB in one value, and to rank groups by such a text would keep a core for over a second.
+
+## What it costs
+
+The first version read the clock at every report of work, and its benchmarks were 6 to 18% slower, within much noise. These are of the present one, with the change for time zones: the median and the range of seven alternating runs, on four cores of a busy machine.
+
+| | before | after |
+|---|--:|--:|
+| `BenchmarkOpeningViews`, ms | 191 (143 to 221) | 174 (129 to 225) |
+| `BenchmarkRepairingViews`, ms | 47 (28 to 53) | 42 (35 to 47) |
+| a commit to 100 clients, µs | 216 (193 to 239) | 213 (184 to 237) |
+| a commit to a list of 100, µs | 16.6 (15.4 to 20.8) | 15.3 (14.0 to 19.0) |
+
+No difference shows beyond that noise.
