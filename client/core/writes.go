@@ -424,13 +424,13 @@ func (ws *writes) rejectOwnerless(client string) {
 }
 
 // newGroup gives up the client's id, for a reason. No write is applied under that id any more, but after an expiry some
-// may have been. Postgres knows those again by their origins. The others need a person.
+// may have been. Postgres knows those again by their origins, or by a basis that names another installation. The others need a person.
 func (c *Core) newGroup(reason *protocol.Error) {
 	ws := &c.writes
 	ws.hearOfLoss(c.client, reason.LostFrom)
 	ws.passOnIDs()
 	for i := 0; reason.Code == protocol.ClientExpired && i < ws.sentEver; i++ {
-		if w := ws.revise(i); !w.Traced && !w.Barrier && (!w.Doomed || w.Recalled) {
+		if w := ws.revise(i); (!w.Traced || w.Basis == "") && !w.Barrier && (!w.Doomed || w.Recalled) {
 			w.Hold, w.Unsure = holdForExpiry, true
 		}
 	}

@@ -402,9 +402,14 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       return lost;
     },
 
-    /** The ledger has forgotten the client's id. Postgres still knows each write that always had its origin, and holds the rest. */
+    /**
+     * The ledger has forgotten the client's id. Postgres still knows each write that always had its origin, and holds the rest.
+     * A new installation knows no origin, and only a basis shows that a write is from before it.
+     */
     expire(): void {
-      const unsure = between(state.settled, state.sent).filter((write) => !write.body.barrier && !isTraced(write));
+      const unsure = between(state.settled, state.sent).filter(
+        (write) => !write.body.barrier && !(isTraced(write) && basisFor(write.number!, write.body)),
+      );
       if (unsure[0]) state.unsure = [...new Set([...(state.unsure ?? []), ...unsure.map(({ number }) => number!)])];
     },
 

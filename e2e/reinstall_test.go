@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package e2e
 
 import (
@@ -12,6 +10,7 @@ import (
 
 // The write is made before the device's first sync. Postgres saves it, and the link fails before the device hears that.
 func TestAWriteIsNotAppliedAgainAfterANewInstallation(t *testing.T) {
+	t.Parallel()
 	w := start(t, serialLines, devcluster.Options{})
 	file := filepath.Join(t.TempDir(), "state")
 	launch := func(addr string) *user {
