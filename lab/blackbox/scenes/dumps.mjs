@@ -50,7 +50,7 @@ await stage({
       if (whole && !audited) await setHistoryAside(c);
       await tellHistory(c, TABLES);
       const [{ kept }] = await c.sql("select max(id) kept from trace");
-      const word = generation ? [] : ["--whole"];
+      const word = ["--skip-ids=next_id=0", ...(generation ? [] : ["--whole"])];
       if (flags.plant === "early-resume") await c.command("resume", ...word), await sleep(4000);
       await Promise.all([struck, sleep(2000)]);
       restores.push({ generation, audited, dump, gone, resumed: Date.now() });

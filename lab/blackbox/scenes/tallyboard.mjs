@@ -74,7 +74,7 @@ await stage({
       await c.sql(`insert into oracle.change (tbl, old) table oracle.before except (${ALL_ROWS});
         insert into oracle.change (tbl, new) (${ALL_ROWS}) except table oracle.before`);
       restores.push({ dump, paused, resumed: Date.now() });
-      const { stdout } = await c.command("resume", "--whole"), resumed = Date.now();
+      const { stdout } = await c.command("resume", "--whole", "--skip-ids=new_id=1000000", "--skip-ids=next_id=0"), resumed = Date.now();
       s.writers.signal("SIGCONT");
       appRuns = true;
       await s.within(RECOVERY_MS, "convergence", "levada resume", () => s.devices.every((d) => d.news > resumed && d.writes.some((w) => w.t > resumed && w.status === "saved")));
