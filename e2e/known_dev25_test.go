@@ -12,7 +12,7 @@ func TestARepeatByHTTPIsNotAppliedAgainAfterARestoreWithoutTheKeys(t *testing.T)
 	run(`pg_dump -Fc -f dump "$APP" --exclude-table-data levada.keyed`)
 	w.pause()
 	run(inPlace)
-	w.resume()
+	w.resume("--rows-only")
 	var repeat reply
 	w.until("the repeat is settled", func() bool { repeat = c.post("/write", "key", add); return repeat.status < 500 })
 	var books int

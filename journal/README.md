@@ -1031,3 +1031,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3340](3340-a-login-outlives-its-caller.md) A login outlives its caller
 - [3341](3341-fewer-connections-for-a-busy-postgres.md) Fewer connections for a busy Postgres
 - [3342](3342-ten-times-the-load.md) Ten times the load, on each retry and queue
+- [3302](3302-four-losses-that-stay.md) Four losses that stay
