@@ -193,6 +193,7 @@ func TestARepairTellsTwoTablesApartWhoseFilesHaveOneNumber(t *testing.T) {
 	url := pgtest.Server(t, localpg.Options{Settings: map[string]string{"allow_in_place_tablespaces": "on"}}).URL("postgres")
 	pgtest.Exec(t, url, "create tablespace other location ''")
 	r := newRigAt(t, url, `create table d (id int primary key, n int); create table e (n int, id int primary key) tablespace other;
+		alter table d replica identity full; alter table e replica identity full;
 		do $$ declare number constant oid := pg_relation_filenode('d'); path constant text := pg_relation_filepath('e');
 		begin
 			execute format('copy (select where false) to program %L', 'cp ' || path || ' ' || regexp_replace(path, '[0-9]+$', number::text));

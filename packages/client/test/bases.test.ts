@@ -189,3 +189,19 @@ test.for(["knows that it has sent it", "was full", "came from a backup"])(
     expect([await names(), listOf(second)]).toEqual([["once"], ["once held?"]]);
   },
 );
+
+test("a write from before the first sync is not applied again by a new installation", async () => {
+  const { rig, connect, names } = await startMemos();
+  const phone = newPhone();
+  const first = connect({ storage: phone.storage(), token: () => new Promise(() => {}) });
+  await first.insert("memo", { name: "once" }).queued;
+  await first.close();
+  const second = connect({ storage: phone.storage(), WebSocket: deafAfter('"once"') });
+  await expect.poll(names).toEqual(["once"]);
+  await second.close();
+  await restoreRows(rig, "DELETE FROM levada.ledger; DELETE FROM levada.origin");
+  await rig.sql("UPDATE levada.seal SET first = true"); // as an installation has it
+  const third = connect({ storage: phone.storage() });
+  await third.catchUp();
+  expect([await names(), listOf(third)]).toEqual([["once"], ["once held?"]]);
+});
