@@ -2,9 +2,11 @@ package fault
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -56,20 +58,43 @@ func storm(ctx context.Context, s *Stage) error {
 // leastStorm is far fewer clients than one core loads during a storm.
 const leastStorm = 500
 
-// probeUntil asks each node whether it is ready, at least once, and returns the first that did not say so in time.
+// probeUntil asks each node whether it lives, at least once, and returns the first that did not say so in time.
 func (s *Stage) probeUntil(ctx context.Context, ends measure.Time) (first error) {
 	for {
 		for _, node := range s.Nodes {
-			probe, cancel := context.WithTimeout(ctx, probePatience)
-			if node.WaitReady(probe) != nil && first == nil {
-				first = fmt.Errorf("%s did not answer its probe within %v", node.Name, probePatience)
+			if err := probe(ctx, node); err != nil && first == nil {
+				first = fmt.Errorf("%s did not answer its probe: %w", node.Name, err)
 			}
-			cancel()
 		}
 		if !measure.Sleep(ctx, min(probeGap, s.clock.Until(ends))) || s.clock.Now() >= ends {
 			return first
 		}
 	}
+}
+
+// prober is like an orchestrator's: it checks no certificate, and its TLS is not the very one of the load's clients.
+var prober = &http.Client{Timeout: probePatience, Transport: &http.Transport{
+	TLSClientConfig: &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"http/1.1"}}, DisableKeepAlives: true,
+}}
+
+func probe(ctx context.Context, node *devcluster.Process) error {
+	scheme := "http"
+	if slices.Contains(node.Args, "--listen-cert") {
+		scheme = "https"
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+"://"+node.Addr+"/live", nil)
+	if err != nil {
+		return err
+	}
+	response, err := prober.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return errors.New(response.Status)
+	}
+	return nil
 }
 
 // slowMachine takes half of its time from the nodes of one machine, as a busy host does. No client may lose its socket.
