@@ -1023,6 +1023,9 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3202](3202-the-last-look-and-the-commit.md) The last look and the commit
 - [3320](3320-what-lay-beneath-a-condition.md) What lay beneath a condition
 - [3141](3141-two-things-that-a-device-cannot-tell.md) Two things that a device cannot tell yet
+- [3360](3360-a-slow-node-keeps-its-clients.md) A slow node keeps its clients
+- [3361](3361-a-door-before-the-handshake.md) A door before the handshake
+- [3362](3362-one-sign-of-being-short-of-time.md) One sign of being short of time
 - [3380](3380-one-index-for-all-time-zones.md) One index for all time zones
 - [3381](3381-a-slice-ends-by-the-clock.md) A slice ends by the clock
 - [3400](3400-a-transport-is-judged-by-its-messages.md) A transport is judged by its messages
