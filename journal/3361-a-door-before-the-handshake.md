@@ -41,7 +41,7 @@ One node on one core, with TLS and 20,000 files. Single runs on a shared machine
 | … with 16,000 clients that keep arriving | **90** | 237 | **278** |
 | … handshakes for each load | 16 | 1.0 | 1.0 |
 | … probes answered; the slowest | | 39 of 39; 171 ms | 40 of 40; 155 ms |
-| 16,000 clients after a restart | 7,406 back after 64 s | all after 40 s | OVL2NEW |
+| 16,000 clients after a restart | 7,406 back after 64 s | all after 40 s | all after 34 s |
 | The lab's `storm`, beside 7,000 clients that stay: loads a second | **81** | | **365** |
 
 A load costs more in the first storm than in order, since hardly any client stays whose views it could share. The door's 7% is what is lost against the node's best.

@@ -40,7 +40,7 @@ A node that is late itself, or has a long line, is not better off for a further 
 ## Two bugs that stay
 
 **An idle client whose node and spare fall silent together leaves after 15 s (SP7).** Nobody is left to tell it, so only a frame every 3 s could show that within 4.8 s.
-With such frames, 16,666 clients took 2,732 heartbeats a second in place of 115, and a third more writes in all ([2720](2720-a-spare-socket-that-watches.md)). A phone's radio would never rest. A client that is in use still leaves after 2 s.
+Before sockets could rest, 6,000 clients took 2,732 heartbeats a second in place of 115, and a third more writes in all ([2720](2720-a-spare-socket-that-watches.md)). The cores were the same, but a phone's radio never rested. A client that is in use still leaves after 2 s.
 
 **A busy machine's death takes as long as its clients' loads (N17).** What fed itself is gone, and what is left is work. Above, two cores did it for 3,900 clients in the 6.3 s after the alarm, beside their own.
 At full size, before these changes, a death took 4.8 s on machines that were half idle, against a least time of 4.3. On full ones it took 14.6 s, against 8.5. Only idle cores shorten that.

@@ -20,8 +20,8 @@ const (
 // speaks, it takes over. So a dead node is left early, while a client whose own network has stalled stays where it is.
 //
 // In a hand-over, the node has asked the client to move. The spare has the next node open the client's views, and takes
-// over only when that is done. If it fails, the client stays until it is asked again. No race cuts it short: the next node would
-// serve the client no sooner, and the present one may only be slow.
+// over only when that is done. If it fails, the client stays until it is asked again. No race cuts it short: the next
+// node would serve the client no sooner, and the present one may only be slow.
 //
 // To watch, the node has invited the client to keep a spare. That one is idle, and Live, until a race or a hand-over needs it.
 type spare struct {
@@ -159,8 +159,8 @@ func (l *Link) promote(now time.Time, s socket) {
 	}
 }
 
-// raceDialAfter plans no race once as many dials have been slow as there are addresses. The cause is then a crowd, whose dials
-// races would double, and no single machine.
+// raceDialAfter plans no race once as many dials have been slow as there are addresses. The cause is then a crowd,
+// whose dials races would double, and no single machine.
 func (l *Link) raceDialAfter(wait time.Duration) {
 	if l.slowDials < len(l.nodes.addrs) {
 		l.spare.suspectAt = l.present.dialedAt.Add(wait)

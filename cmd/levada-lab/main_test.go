@@ -301,8 +301,8 @@ func TestAStandstillOfASecondCostsNoClientItsSocket(t *testing.T) {
 }
 
 func TestAStormAndASlowMachineCostNoClientItsSocket(t *testing.T) {
-	r := short(t, "--workload "+tallyboard+" --scale 0.002 --nodes 2 --commits 20 --seconds 1 --states 10 --full-clients 5 "+
-		"--fault slow-machine,storm")
+	r := short(t, "--workload "+tallyboard+" --scale 0.002 --nodes 2 --commits 20 --seconds 1 --states 10 "+
+		"--full-clients 5 --fault slow-machine,storm")
 	if len(r.Failure.Windows) != 2 || r.MissesByKind["dropped connection"] != 0 {
 		t.Error("want two injuries, and no dropped connection")
 	}

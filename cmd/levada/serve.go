@@ -226,8 +226,8 @@ func serveCommand() *cobra.Command {
 	return cmd
 }
 
-// defaultPeerListen is beside the clients' port. But if that is only for a proxy on this machine, while the log is on others,
-// nodes there must still reach this one.
+// defaultPeerListen is beside the clients' port. But if that is only for a proxy on this machine, while the log is on
+// others, nodes there must still reach this one.
 func defaultPeerListen(listen, log string) string {
 	host, _, _ := net.SplitHostPort(listen) // the listener says what is wrong with it
 	for server := range strings.SplitSeq(log, ",") {

@@ -132,7 +132,8 @@ func (n *Node) inOutage() bool {
 func (b *balancer) warnOfUnreached() {
 	problems := b.unreached()
 	if len(problems) > b.unreachedSaid {
-		b.options.Logger.Warn("this node cannot reach another's peer port; "+admin.UnreachedAdvice, "nodes", strings.Join(problems, "; "))
+		b.options.Logger.Warn("this node cannot reach another's peer port; "+admin.UnreachedAdvice,
+			"nodes", strings.Join(problems, "; "))
 	}
 	b.unreachedSaid = len(problems)
 }

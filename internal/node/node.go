@@ -356,7 +356,9 @@ func (n *Node) strain() follow.Strain {
 
 func (n *Node) load() pace.Load {
 	used := pace.CoresUsed(n.gateway.Load().Busy(), cores.Most())
-	return pace.Load{Cores: used, Link: n.gateway.LinkUse(), Crowd: n.gateway.HasCrowd(), FirstWait: n.gateway.FirstWait()}
+	return pace.Load{
+		Cores: used, Link: n.gateway.LinkUse(), Crowd: n.gateway.HasCrowd(), FirstWait: n.gateway.FirstWait(),
+	}
 }
 
 type writeQueue struct{ *write.Queue }

@@ -6,6 +6,6 @@
 
 **Cause.** A socket that rests needs a frame only every 9 s, and the node that would raise the alarm is gone too.
 
-**Why it stays.** Only a frame every 3 s would show it sooner, and that takes 24 times the heartbeats ([3362](../3362-one-sign-of-being-short-of-time.md)).
+**Why it stays.** Only a frame every 3 s would show it sooner, and without rests a node sent 24 times the heartbeats ([3362](../3362-one-sign-of-being-short-of-time.md)).
 
 **Test.** `TestAnIdleClientLeavesANodeThatFallsSilentTogetherWithItsSpares`, which is expected to fail.

@@ -24,22 +24,24 @@ const (
 	longestSpell = 600 * time.Millisecond
 )
 
-// storm has half of the clients replaced as soon as they have loaded. The others must keep their sockets, the nodes must
-// answer their probes, and none may throw away what it has spent on an arrival.
+// storm has half of the clients replaced as soon as they have loaded. The others must keep their sockets, the nodes
+// must answer their probes, and none may throw away what it has spent on an arrival.
 func storm(ctx context.Context, s *Stage) error {
 	return s.Injure(ctx, 0.1, "a storm of arrivals", s.handedOver(), func() error {
 		wasted := func() int64 {
 			return stat(ctx, "unauthenticated_evicted", s.Nodes...) + stat(ctx, "closed_overloaded", s.Nodes...) -
 				stat(ctx, "clients_sent_on", s.Nodes...)
 		}
-		clients, loads, wastedBefore := stat(ctx, "clients", s.Nodes...), stat(ctx, "joined_by_reset", s.Nodes...), wasted()
+		clients, wastedBefore := stat(ctx, "clients", s.Nodes...), wasted()
+		loads := stat(ctx, "joined_by_reset", s.Nodes...)
 		length := max(s.length/2, 10*time.Second)
 		unanswered := s.probeUntil(ctx, s.clock.Now()) // which tells each node how its probes begin
 		ends := s.clock.Now().Add(length)
 		s.load.Storm(ends)
 		unanswered = errors.Join(unanswered, s.probeUntil(ctx, ends))
 		loads = stat(ctx, "joined_by_reset", s.Nodes...) - loads
-		slog.Info("the storm is over", "loads_per_s", float64(loads)/length.Seconds(), "dials_waiting", stat(ctx, "dials_waiting", s.Nodes...))
+		slog.Info("the storm is over", "loads_per_s", float64(loads)/length.Seconds(),
+			"dials_waiting", stat(ctx, "dials_waiting", s.Nodes...))
 		loaded := until(ctx, "the last of the storm had loaded", func() bool {
 			return stat(ctx, "dials_waiting", s.Nodes...)+stat(ctx, "clients_waiting", s.Nodes...) < leastClients
 		})

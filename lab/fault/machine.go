@@ -47,7 +47,8 @@ func (s *Stage) startAll(ctx context.Context, stopped []*devcluster.Process) (er
 // replaceMachine destroys a node, a server of the log and the tailer together, and starts others with empty disks.
 func replaceMachine(ctx context.Context, s *Stage) error {
 	node, server := s.PickNode(ctx), s.Logs[s.random.IntN(len(s.Logs))]
-	return s.on(node).Injure(ctx, 0.2, "replace "+node.Name+", "+server.Name+" and the tailer", droppedClients, func() error {
+	name := "replace " + node.Name + ", " + server.Name + " and the tailer"
+	return s.on(node).Injure(ctx, 0.2, name, droppedClients, func() error {
 		machine := []*devcluster.Process{server, s.Holder(), node}
 		var err error
 		for _, p := range machine {

@@ -114,8 +114,8 @@ func (c *crowd) replace(seat int, due measure.Time) bool {
 	return true
 }
 
-// storm keeps half of the seats arriving whenever it is told to, and so offers the nodes more than any can load. It passes
-// over full clients, each of which leaves a history.
+// storm keeps half of the seats arriving whenever it is told to, and so offers the nodes more than any can load. It
+// passes over full clients, each of which leaves a history.
 func (c *crowd) storm(ctx context.Context, ends *atomic.Int64) {
 	for measure.Sleep(ctx, 100*time.Millisecond) {
 		for seat := 0; seat < len(c.seats) && c.clock.Now() < measure.Time(ends.Load()); seat += 2 {

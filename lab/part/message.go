@@ -93,7 +93,8 @@ type Fault struct {
 	Name     string
 	From, To measure.Time
 	Current  measure.Time // when the nodes were current again, if that is known
-	// Nodes are those whose clients it can have hit: each an address that clients dial, or the host of some. None stands for all.
+	// Nodes are those whose clients it can have hit: each an address that clients dial, or the host of some. None
+	// stands for all.
 	Nodes []string
 
 	Migration    bool // it is a migration, and harms no process

@@ -121,10 +121,12 @@ func TestARecoveryCountsOnlyTheClientsOfItsFault(t *testing.T) {
 		seen := steady(1000)
 		seen.Faults = []part.Fault{{Name: "death", From: 120e6, To: 120e6, Nodes: nodes}}
 		seen.Tally.Outages = []measure.Outage{
-			{Lost: 122e6, Back: 123e6, Left: "a:1"}, {Lost: 122e6, Back: 125e6, Left: "a:2"}, {Lost: 129e6, Back: 140e6, Left: "b:1"},
+			{Lost: 122e6, Back: 123e6, Left: "a:1"}, {Lost: 122e6, Back: 125e6, Left: "a:2"},
+			{Lost: 129e6, Back: 140e6, Left: "b:1"},
 		}
 		r := judge(seen, clean)
-		if w := r.Failure.Windows[0]; r.Recovery.Seconds != 5 || r.Recovery.Clients != 2 || w.Clients != 3 || w.RecoveredS-w.FromS != 20 {
+		w := r.Failure.Windows[0]
+		if r.Recovery.Seconds != 5 || r.Recovery.Clients != 2 || w.Clients != 3 || w.RecoveredS-w.FromS != 20 {
 			t.Errorf("the recovery is %+v, in the window %+v", *r.Recovery, w)
 		}
 	}

@@ -30,8 +30,8 @@ func reachable(listening *net.TCPAddr, config Config) string {
 	return net.JoinHostPort(host, strconv.Itoa(listening.Port))
 }
 
-// addressTowards returns the address by which this machine reaches the log's servers. The one that it is connected to may be
-// on this machine, and its address for that means nothing to another.
+// addressTowards returns the address by which this machine reaches the log's servers. The one that it is connected to
+// may be on this machine, and its address for that means nothing to another.
 func addressTowards(connected string, servers []string) string {
 	host, _, err := net.SplitHostPort(connected)
 	if err == nil && !net.ParseIP(host).IsLoopback() {
@@ -60,14 +60,17 @@ func sourceFor(host string) net.IP {
 	return conn.LocalAddr().(*net.UDPAddr).IP
 }
 
-// certifiedName returns the first of some names for this machine that a certificate is good for, or else the certificate's own
-// name for it. If the certificate has none, it returns the first, and the other nodes then say what is wrong with that.
+// certifiedName returns the first of some names for this machine that a certificate is good for, or else the
+// certificate's own name for it. If the certificate has none, it returns the first, and the other nodes then say what
+// is wrong with that.
 func certifiedName(leaf *x509.Certificate, names []string, isThisMachine func(name string) bool) string {
-	own := slices.DeleteFunc(slices.Clone(leaf.DNSNames), func(name string) bool { return strings.HasPrefix(name, "*") })
+	isWildcard := func(name string) bool { return strings.HasPrefix(name, "*") }
+	own := slices.DeleteFunc(slices.Clone(leaf.DNSNames), isWildcard)
 	for _, ip := range leaf.IPAddresses {
 		own = append(own, ip.String())
 	}
-	if i := slices.IndexFunc(names, func(name string) bool { return name != "" && leaf.VerifyHostname(name) == nil }); i >= 0 {
+	isCertified := func(name string) bool { return name != "" && leaf.VerifyHostname(name) == nil }
+	if i := slices.IndexFunc(names, isCertified); i >= 0 {
 		return names[i]
 	}
 	// Many certificates are also for localhost, which would lead every other machine to itself.

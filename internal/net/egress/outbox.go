@@ -46,7 +46,8 @@ type Config struct {
 	// The longest silence of an active socket, and of an idle one.
 	Quick, Idle time.Duration
 
-	// Late, if set, reports whether the node is late, so that any goroutine may have stood still while a sender went on.
+	// Late, if set, reports whether the node is late, so that any goroutine may have stood still while a sender went
+	// on.
 	Late func() bool
 }
 
@@ -159,8 +160,8 @@ func (o *Outbox) Delay() (longest time.Duration) {
 	return longest
 }
 
-// VitalDelay returns how late the frames leave for which clients are about to take the node for dead. That counts those in
-// a sender's hands, since a host may take one processor away and leave the others.
+// VitalDelay returns how late the frames leave for which clients are about to take the node for dead. That counts those
+// in a sender's hands, since a host may take one processor away and leave the others.
 func (o *Outbox) VitalDelay() (delay time.Duration) {
 	now := clock.Uptime()
 	for i := range o.senders {

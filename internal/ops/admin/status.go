@@ -245,7 +245,8 @@ func (s *Status) judgeTables(tablesErr error, schema *row.Schema) {
 }
 
 // UnreachedAdvice follows the news that a node cannot reach another.
-const UnreachedAdvice = "they cannot watch each other, or take over clients: check firewalls, --tls-cert, --peer-listen and --peer-advertise"
+const UnreachedAdvice = "they cannot watch each other, or take over clients: " +
+	"check firewalls, --tls-cert, --peer-listen and --peer-advertise"
 
 func (s *Status) judgeNodes() {
 	for _, n := range s.Nodes {
@@ -269,7 +270,8 @@ func (s *Status) judgeNodes() {
 			}
 		}
 		if len(n.Unreached) > 0 {
-			s.problem("%s cannot reach the peer ports of %d other nodes, such as %s; %s", n.Name, len(n.Unreached), n.Unreached[0], UnreachedAdvice)
+			s.problem("%s cannot reach the peer ports of %d other nodes, such as %s; %s",
+				n.Name, len(n.Unreached), n.Unreached[0], UnreachedAdvice)
 		}
 		if n.Unfit != "" {
 			s.problem("%s is not ready, and sends clients to other nodes: %s", n.Name, n.Unfit)

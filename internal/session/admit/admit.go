@@ -5,9 +5,10 @@
 //
 //   - Enough turns are out to keep the cores busy, and no more. Connected clients then never queue behind many, and a load
 //     ends while its rows are still in the processor's caches (journal/2901-few-loads-at-once.md).
-//   - Work is turned away only where that is free. Dials wait at the door while the line to load is long (door.go), and whoever
-//     has had a handshake keeps its place for as long as the line moves.
-//   - There are fewer turns as connected clients are served late, whatever has taken the cores or the link, but never none.
+//   - Work is turned away only where that is free. Dials wait at the door while the line to load is long (door.go),
+//     and whoever has had a handshake keeps its place for as long as the line moves.
+//   - There are fewer turns as connected clients are served late, whatever has taken the cores or the link. Some
+//     are always left.
 //
 // The package knows nothing of messages or of the engine's work. Any goroutine may call anything here.
 package admit
@@ -106,17 +107,18 @@ type Controller struct {
 	review            *time.Timer
 	reviewing         bool
 
-	joining     int           // turns to load whose clients the engine does not have yet
-	dialedLoads int           // of those who wait to load, the ones that came by the door
-	movedAt     time.Time     // when a turn to load was last given
-	crowdedAt   time.Time     // when HasCrowd last found one waiting
-	entered     int           // the Places that have not joined
-	behindOwn   int           // those of them that wait only for other sockets of their own user
-	loadTime    time.Duration // a running mean of how long a turn to load lasts
+	joining   int            // turns to load whose clients the engine does not have yet
+	dialed    [hello + 1]int // of those who wait to load, and to be decoded, the ones that came by the door
+	movedAt   time.Time      // when a turn to load was last given
+	crowdedAt time.Time      // when HasCrowd last found one waiting
+	entered   int            // the Places that have not joined
+	behindOwn int            // those of them that wait only for other sockets of their own user
+	loadTime  time.Duration  // a running mean of how long a turn to load lasts
 }
 
 type waiter struct {
 	stage    stage
+	dialed   bool // it counts in the Controller's
 	since    time.Time
 	network  netip.Addr // of a stranger
 	conn     *Conn      // of a dial, which has no goroutine to be answered
@@ -208,6 +210,9 @@ func (c *Controller) await(w *waiter, in *list.List, atFront bool, deadline time
 	if w.place = in.PushBack(w); atFront {
 		in.MoveToFront(w.place)
 	}
+	if w.dialed {
+		c.dialed[w.stage]++
+	}
 	for c.dispatch(); w.list != nil; {
 		timedOut := c.sleep(w.answered, deadline, gone)
 		if deadline = c.movedAt.Add(c.cfg.MostWait); !timedOut || w.stage != load || !time.Now().Before(deadline) {
@@ -248,7 +253,9 @@ func (c *Controller) answer(w *waiter, hasTurn bool) {
 }
 
 func (c *Controller) unlist(w *waiter) {
-	w.list.Remove(w.place)
+	if w.list.Remove(w.place); w.dialed {
+		c.dialed[w.stage]--
+	}
 	if w.list = nil; w.stage >= handshake {
 		if c.byNetwork[w.network]--; c.byNetwork[w.network] == 0 {
 			delete(c.byNetwork, w.network)
@@ -263,10 +270,11 @@ func (c *Controller) end(s stage) {
 	c.dispatch()
 }
 
-// Decode calls f in a turn to decode a hello. It reports false if none came in time, or before gone was closed.
-func (c *Controller) Decode(gone <-chan struct{}, f func()) bool {
+// Decode calls f in a turn to decode a hello. It reports false if none came in time, or before gone was closed. It
+// takes dialed as Enter does.
+func (c *Controller) Decode(gone <-chan struct{}, dialed bool, f func()) bool {
 	c.mu.Lock()
-	if !c.await(&waiter{stage: hello}, &c.waiters[hello], false, time.Now().Add(c.cfg.MostWait), gone) {
+	if !c.await(&waiter{stage: hello, dialed: dialed}, &c.waiters[hello], false, time.Now().Add(c.cfg.MostWait), gone) {
 		return false
 	}
 	defer c.end(hello)

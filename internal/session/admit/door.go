@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// LongLine is how many clients that have dialed may wait to load. That keeps any cores busy, and takes one core under a second.
+	// LongLine is how many clients that have dialed may wait to load. That keeps any cores busy, and takes one core
+	// under a second.
 	LongLine = 256
 	// mostAtDoor bounds the dials that wait, where files do not. Each takes a few kilobytes in the kernel.
 	mostAtDoor = 1 << 15
@@ -24,7 +25,8 @@ const (
 // opening is the first bytes of a connection.
 type opening [len("POST /sync")]byte
 
-// costsLittle reports whether a request without TLS is a probe, or is a tunnel's, whose client is most often connected already.
+// costsLittle reports whether a request without TLS is a probe, or is a tunnel's, whose client is most often connected
+// already.
 func (o *opening) costsLittle() bool {
 	return slices.ContainsFunc([]string{"GET /ready", "GET /live", "HEAD /read", "HEAD /live", "POST /sync"},
 		func(start string) bool { return bytes.HasPrefix(o[:], []byte(start)) })
@@ -32,9 +34,10 @@ func (o *opening) costsLittle() bool {
 
 // Door is a listener that keeps dials waiting while the node has a long line, before it has spent anything on them.
 //
-// A handshake costs a third of a load. A node that made one for every dial of a storm would load nobody, and one that closed
-// dials would have them back at once. Nor can they be left in the kernel's backlog, where probes would wait among them, and
-// one network could fill it. So each dial is accepted, and waits as a file with no goroutine until it is let in or has given up.
+// A handshake costs a third of a load. A node that made one for every dial of a storm would load nobody, and one that
+// closed dials would have them back at once. Nor can they be left in the kernel's backlog, where probes would wait
+// among them, and one network could fill it. So each dial is accepted, and waits as a file with no goroutine until it
+// is let in or has given up.
 //
 // One goroutine calls Accept. Each connection is a *Conn.
 type Door struct {
@@ -56,7 +59,9 @@ type accepted struct {
 }
 
 // Listen returns the connections of a TCP listener as each has room, until closed is.
-func Listen(l net.Listener, conns *Conns, line *Controller, link Link, patience time.Duration, closed <-chan struct{}) *Door {
+func Listen(
+	l net.Listener, conns *Conns, line *Controller, link Link, patience time.Duration, closed <-chan struct{},
+) *Door {
 	d := &Door{
 		Listener: l, paced: &pacedListener{Listener: l, link: link, paced: conns.notePaced},
 		conns: conns, line: line, patience: patience, closed: closed,
@@ -165,19 +170,19 @@ func (c *Controller) knock(conn *Conn) {
 // nextDial takes a dial from the door: one that its client has given up by now, or else the one whose turn it is. If it
 // returns none, it reports whether any wait.
 //
-// Only those who came by the door count against it, so that it cannot be kept shut by those who need not. And the handshakes
-// of a network that has many do not count against the others.
+// Only those who came by the door count against it, so that it cannot be kept shut by those who need not. And the
+// handshakes of a network that has many do not count against the others.
 func (c *Controller) nextDial() (conn *Conn, hasTurn, others bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
 	w := c.dials.olderThan(protocol.DialTime, now)
-	if w == nil && c.dials.len() > 0 && c.dialedLoads < LongLine {
+	if w == nil && c.dials.len() > 0 && c.dialed[load] < LongLine {
 		ahead := c.handshakes.len()
 		if c.dials.few.Len() > 0 {
 			ahead = c.handshakes.few.Len()
 		}
-		if hasTurn = ahead+c.waiters[hello].Len() < crowd; hasTurn {
+		if hasTurn = ahead+c.dialed[hello] < crowd; hasTurn {
 			w = c.dials.next(now)
 			c.lines[door].Add(now.Sub(w.since))
 		}
@@ -189,7 +194,8 @@ func (c *Controller) nextDial() (conn *Conn, hasTurn, others bool) {
 	return w.conn, hasTurn, false
 }
 
-// ShedDial closes a dial that has waited for so long, and reports whether there was one. Networks that have many go first.
+// ShedDial closes a dial that has waited for so long, and reports whether there was one. Networks that have many go
+// first.
 func (c *Controller) ShedDial(waited time.Duration) bool {
 	c.mu.Lock()
 	w := c.dials.olderThan(waited, time.Now())

@@ -63,7 +63,8 @@ func (h *house) Accept() (net.Conn, error) {
 }
 
 func newHouse(t *testing.T, files int) *house {
-	h := &house{rig: newRig(t), conns: NewConns(files, time.Second), backlog: make(chan net.Conn, 1<<16), core: make(chan struct{}, 1)}
+	h := &house{rig: newRig(t), conns: NewConns(files, time.Second)}
+	h.backlog, h.core = make(chan net.Conn, 1<<16), make(chan struct{}, 1)
 	h.conns.ShedDial = h.ShedDial
 	link := func() (_, _ float64) { return 1e9, 0 }
 	door := Listen(h, h.conns, h.Controller, link, time.Hour, t.Context().Done())
@@ -119,7 +120,8 @@ func (h *house) load(place *Place) bool {
 }
 
 func (h *house) dial(network int, first string) <-chan bool {
-	d := &dial{from: net.IPv4(10, byte(network>>16), byte(network>>8), byte(network)), first: first, at: time.Now(), ended: make(chan bool, 1)}
+	from := net.IPv4(10, byte(network>>16), byte(network>>8), byte(network))
+	d := &dial{from: from, first: first, at: time.Now(), ended: make(chan bool, 1)}
 	d.unread.Reset([]byte(first))
 	h.backlog <- d
 	return d.ended
@@ -161,10 +163,12 @@ func TestInAStormANodeLoadsAsManyAsEverAndAnswersItsProbes(t *testing.T) {
 				h.expect("a plain probe", 300*time.Millisecond, 1, "GET /live HTTP/1.1")
 			})
 			best, loads := int64(span/(handshakeTime+loadTime)), h.loads.Load()
-			if time.Sleep(protocol.DialTime + 2*time.Second); loads < best*9/10 || h.handshakes.Load() != h.loads.Load() {
-				t.Errorf("seed %d: %d loads of %d, and in all %d for %d handshakes", seed, loads, best, h.loads.Load(), h.handshakes.Load())
+			time.Sleep(protocol.DialTime + 2*time.Second)
+			if loads < best*9/10 || h.handshakes.Load() != h.loads.Load() {
+				t.Errorf("seed %d: %d loads of %d, and in all %d for %d handshakes",
+					seed, loads, best, h.loads.Load(), h.handshakes.Load())
 			}
-			if open, _, _ := h.conns.Counts(); open > 0 || len(h.byNetwork) > 0 || h.dialedLoads != 0 {
+			if open, _, _ := h.conns.Counts(); open > 0 || len(h.byNetwork) > 0 || h.dialed[load] != 0 {
 				t.Errorf("seed %d: %d connections are left, with %+v", seed, open, h.Counts())
 			}
 		})
@@ -196,6 +200,13 @@ func TestThoseWhoNeedNotDialCannotKeepTheDoorShut(t *testing.T) {
 				}
 			}()
 		}
+		for range 3 * crowd {
+			go func() {
+				for t.Context().Err() == nil {
+					h.Decode(t.Context().Done(), false, func() { time.Sleep(loadTime) })
+				}
+			}()
+		}
 		time.Sleep(time.Second)
 		h.expect("a dial", 4*LongLine*loadTime, 1, clientsHello)
 		time.Sleep(protocol.DialTime + time.Second)
@@ -206,7 +217,8 @@ func TestWhoeverImitatesAProberGainsFewTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		conns := NewConns(1, time.Second)
 		like := func(network, length int) *Conn {
-			return &Conn{limiter: conns, network: netip.AddrFrom4([4]byte{10, 0, byte(network >> 8), byte(network)}), opening: opening{22, 3, 1, byte(length)}}
+			from := netip.AddrFrom4([4]byte{10, 0, byte(network >> 8), byte(network)})
+			return &Conn{limiter: conns, network: from, opening: opening{22, 3, 1, byte(length)}}
 		}
 		passed := 0
 		for i := range 10_000 {

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// fewHandshakes is how many dials and handshakes of one network may wait before its further ones go behind those of others.
+	// fewHandshakes is how many dials and handshakes of one network may wait before its further ones go behind those of
+	// others.
 	fewHandshakes = 8
 	// A turn that ends wakes the next handshake on the same core, ahead of all other work there. So only so many run in a row.
 	handshakesInARow = 4
@@ -60,7 +61,8 @@ func (c *Controller) listFor(q *strangers, w *waiter) *list.List {
 // Handshake waits for a turn to compute a TLS handshake's keys and signature. It reports false if none came in time.
 // Otherwise the caller must call EndHandshake. Probes have the zero network, and go first.
 //
-// The door keeps this queue short, unless strangers hold back the end of their first messages until they are through it.
+// The door keeps this queue short, unless strangers hold back the end of their first messages until they are through
+// it.
 func (c *Controller) Handshake(network netip.Addr) bool {
 	c.mu.Lock()
 	if c.handshakes.len() >= MaxUnauthenticated { // Conns has closed the oldest by now

@@ -12,8 +12,8 @@ import (
 
 const (
 	// framesForArrival is about what a connection costs the link besides its frames, which are paced like any others: the
-	// handshakes of TCP, TLS and WebSocket, their acknowledgements, and the close. One that gets no further than the door
-	// costs framesForDial.
+	// handshakes of TCP, TLS and WebSocket, their acknowledgements, and the close. One that gets no further than the
+	// door costs framesForDial.
 	framesForArrival, framesForDial = 8, 3
 	// leastFreeShare of the link goes to arrivals even when the clients that are there use it all.
 	leastFreeShare = 0.25
@@ -69,7 +69,8 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 	free := max(1-crowding, leastFreeShare)
 	frame := float64(time.Second) / (rate * free)
 	each := time.Duration(framesForArrival * frame)
-	l.paidTo = l.paidTo.Add(time.Duration(float64(framesForDial+(framesForArrival-framesForDial)*l.letIn.Swap(0)) * frame))
+	owed := framesForDial + (framesForArrival-framesForDial)*l.letIn.Swap(0)
+	l.paidTo = l.paidTo.Add(time.Duration(float64(owed) * frame))
 	if now.Sub(l.sized) >= backlogTime/10 {
 		l.sized = now
 		l.setBacklog(max(int(backlogTime/each), 128))

@@ -109,18 +109,12 @@ func (p *Place) Load() *protocol.Error {
 		}
 		p.user.asked = time.Now()
 	}
-	if p.dialed {
-		c.dialedLoads++
+	w := &waiter{stage: load, dialed: p.dialed}
+	if !c.await(w, queue, p.returned, time.Now().Add(c.cfg.MostWait), p.gone) {
+		return c.Refusal()
 	}
-	hasTurn := c.await(&waiter{stage: load}, queue, p.returned, time.Now().Add(c.cfg.MostWait), p.gone)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if p.dialed {
-		c.dialedLoads--
-	}
-	if !hasTurn {
-		return c.refusal()
-	}
 	p.joining, p.began, p.overdue = true, time.Now(), time.AfterFunc(c.cfg.Turn, p.review)
 	return nil
 }

@@ -47,7 +47,8 @@ func (c *Conn) NoteProbe() {
 		}
 		delete(p.known, other)
 	}
-	p.known[c.network] = append(known[max(len(known)+1-probersInNetwork, 0):], prober{header: recordHeader(c.opening[:])})
+	known = known[max(len(known)+1-probersInNetwork, 0):]
+	p.known[c.network] = append(known, prober{header: recordHeader(c.opening[:])})
 }
 
 func (p *probers) allow(c *Conn) bool {

@@ -2,7 +2,8 @@
 // share (balance.go), some of those that wait for it (surplus.go), and all when it is in trouble that the others are
 // not in (health.go), if need be gradually (relieve.go).
 //
-// Moving a client makes no time. So for load, one is sent only to a node that has time, which is one that has not lately been busy:
+// Moving a client makes no time. So for load, one is sent only to a node that has time, which is one that has not
+// lately been busy:
 // late with its own work, or behind a long line. How far behind Postgres a node is shows a fault, and no load.
 //
 // Nodes need not agree: each decides alone, from the loads that it has heard lately, and errs towards moving nobody.
@@ -121,7 +122,8 @@ func (p *Peers) Plan(mine Load, steered int, now time.Time) Plan {
 	if p.busyRounds++; !mine.Busy {
 		p.busyRounds = 0
 	}
-	// A node cannot know what its host or its neighbours will leave it. While that is too little, it takes as few as it can.
+	// A node cannot know what its host or its neighbours will leave it. While that is too little, it takes as few as it
+	// can.
 	if p.busyRounds >= lastingRounds && mine.Open {
 		return Plan{Steer: maxIntake * len(p.belowShare(mine, now).hosts) / (len(p.heard) + 1)}
 	}

@@ -20,8 +20,8 @@ type Destinations struct {
 	upTo  []int // the capacity of this node and of all before it
 }
 
-// Destinations returns where this node's clients should go. As a rule that is to the nodes that have time, and less than their
-// share. If there is none, a client that cannot stay is sent to those that have sockets left.
+// Destinations returns where this node's clients should go. As a rule that is to the nodes that have time, and less
+// than their share. If there is none, a client that cannot stay is sent to those that have sockets left.
 func (p *Peers) Destinations(mine Load, now time.Time) Destinations {
 	below := p.belowShare(mine, now)
 	if below.HaveTime = below.capacity() > 0; below.HaveTime {
@@ -30,8 +30,8 @@ func (p *Peers) Destinations(mine Load, now time.Time) Destinations {
 	return p.destinations(mine, now, func(l Load) int { return l.Limit - l.Clients })
 }
 
-// belowShare gives every node that has time some capacity if this one is busy, or not open. Its clients then leave faster than
-// a few nodes could load them.
+// belowShare gives every node that has time some capacity if this one is busy, or not open. Its clients then leave
+// faster than a few nodes could load them.
 func (p *Peers) belowShare(mine Load, now time.Time) Destinations {
 	shares := p.shares(mine)
 	return p.destinations(mine, now, func(l Load) int {

@@ -68,7 +68,8 @@ func TestForLoadNobodyIsSentToANodeThatHasNoTime(t *testing.T) {
 				steered += plan.Steer + plan.Shed
 				peers.SendSurplus(mine, now, func(most int) int { sentOn += most; return most })
 			}
-			if to := peers.Destinations(mine, start); steered > 0 != hasTime || sentOn > 0 != hasTime || to.HaveTime != hasTime {
+			to := peers.Destinations(mine, start)
+			if steered > 0 != hasTime || sentOn > 0 != hasTime || to.HaveTime != hasTime {
 				t.Errorf("beside %+v, %d were steered and %d sent on, to %+v", other, steered, sentOn, to)
 			}
 		}

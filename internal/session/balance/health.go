@@ -77,8 +77,8 @@ type Verdict struct {
 // nodes are when Postgres or the log stalls, and moving clients then only adds to the trouble. So a node in trouble
 // asks others how they are, and is unfit once they show that the trouble is its own:
 //
-//   - It is stale while another is fresh. If it has a gap to cross, it keeps its clients for a bounded time. If it is only slow,
-//     it is fit for as long as no other has time to spare: moving clients makes no time.
+//   - It is stale while another is fresh. If it has a gap to cross, it keeps its clients for a bounded time. If it is
+//     only slow, it is fit for as long as no other has time to spare: moving clients makes no time.
 //   - It does not reach Postgres while at least half of the others do.
 //   - It reaches nothing at all.
 //

@@ -141,7 +141,8 @@ func TestABusyNodeHandsOverWheneverAnotherHasTimeAndOnlyThen(t *testing.T) {
 				noneAt = at
 			}
 			if hands := node.Verdict().HandOver; hands && at-calmAt > askGap || !hands && at-noneAt > briefPatience+askGap {
-				t.Fatalf("seed %d: at %v it hands over: %v; a peer had time at %v, and none at %v", seed, at, hands, calmAt, noneAt)
+				t.Fatalf("seed %d: at %v it hands over: %v; a peer had time at %v, and none at %v",
+					seed, at, hands, calmAt, noneAt)
 			}
 		}
 	}
@@ -268,7 +269,8 @@ func TestABusyNodeKeepsItsClientsWhileNoOtherHasTime(t *testing.T) {
 				f.Compare(other, now)
 			}
 		}
-		if got := f.Verdict(); (got.Reason != "") != c.want.HandOver || got.HandOver != c.want.HandOver || got.Gradual != c.want.Gradual {
+		if got := f.Verdict(); (got.Reason != "") != c.want.HandOver ||
+			got.HandOver != c.want.HandOver || got.Gradual != c.want.Gradual {
 			t.Errorf("%s: the verdict is %+v", name, got)
 		}
 	}

@@ -43,7 +43,8 @@ func TestNoDialThatWaitsForItsHandshakeIsClosedToMakeRoom(t *testing.T) {
 		stats := r.Stats()
 		return stats["dials_waiting"] + stats["handshakes_waiting"] + signing.Load()
 	}
-	eventually(t, func() bool { return waiting()+r.Stats()["dials_expired"]+closed.Load() >= dials }, func() any { return r.Stats() })
+	eventually(t, func() bool { return waiting()+r.Stats()["dials_expired"]+closed.Load() >= dials },
+		func() any { return r.Stats() })
 	if stats := r.Stats(); stats["unauthenticated_evicted"] > 0 || stats["dials_waiting"]+stats["dials_expired"] < dials/2 {
 		t.Errorf("%d waiting dials were closed: %v", closed.Load(), stats)
 	}

@@ -30,7 +30,7 @@ type State struct {
 	Public  *row.Public // of Epoch.Schema
 	Version uint64
 	Behind  time.Duration
-	Late    time.Duration // how long connected clients' work waits for a turn, which a stall of Postgres or the log leaves at 0
+	Late    time.Duration // how long connected clients' work waits for a turn, whatever the log's lag
 	// Stuck says that it has lately had no tick, or has finished none of the tasks that are overdue.
 	Stuck   bool
 	Opening int // views that are waiting to be opened, but for the costly ones
@@ -74,7 +74,8 @@ type Group interface {
 	Close(ids []uint32, heard time.Time) // from when their grace period counts
 	Refresh(claims query.Values)
 	presence.Gates
-	// Overdue reports whether a closed query's drop has been due for so long, and has not been sent. Any goroutine may call it.
+	// Overdue reports whether a closed query's drop has been due for so long, and has not been sent. Any goroutine may
+	// call it.
 	Overdue(by time.Duration) bool
 	// Leave is called once, when the socket has closed for any reason.
 	Leave()

@@ -93,7 +93,8 @@ func (l *heartbeatLoop) awaitSlice() bool {
 	now := uptime()
 	l.now, l.ends = time.Now(), now+l.step
 	l.behind.Store(int64(l.cfg.Engine.State().Behind))
-	// A heartbeat waits for this loop and then for a sender. So does the answer to a message, which first waits to be read.
+	// A heartbeat waits for this loop and then for a sender. So does the answer to a message, which first waits to be
+	// read.
 	l.punctuality.note(now, max(now-l.at, l.load.Delay())+l.outbox.VitalDelay())
 	if l.HasCrowd() {
 		line := l.admission.Counts()

@@ -31,7 +31,8 @@ type input struct {
 	peeked   int           // bytes so far, taken or not, that peekLast has seen
 	heard    []arrivalMark // from reading ahead, oldest first
 	doing    atomic.Int32
-	// The uptimes at which the session last had nothing left to read, and by which input had come that a later look found unheard.
+	// The uptimes at which the session last had nothing left to read, and by which input had come that a later look
+	// found unheard.
 	caughtUp, unheardAt atomic.Int64
 	moved               atomic.Bool // bytes have been taken since this was last cleared
 }
@@ -76,8 +77,8 @@ func (in *input) rest() (over func()) {
 	}
 }
 
-// look notes input that has yet to be handled through no fault of the client's. Any goroutine may call it. A starved runtime
-// looks at its timers long before its sockets, so this also wakes the session.
+// look notes input that has yet to be handled through no fault of the client's. Any goroutine may call it. A starved
+// runtime looks at its timers long before its sockets, so this also wakes the session.
 func (in *input) look() {
 	came, doing := uptime(), in.doing.Load() // first, in case the goroutine then stands still
 	if doing == resting || doing == listening && !in.socket.Conn.InputWaits() {

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// An active client races its socket once a frame is 600 ms late. A node says that it is late from lateAfter on, which leaves
-	// the time for a pulse to tell the other nodes before any such race reaches them. It goes on saying so for lateFor.
+	// An active client races its socket once a frame is 600 ms late. A node says that it is late from lateAfter on,
+	// which leaves the time for a pulse to tell the other nodes before any such race reaches them. It goes on saying so
+	// for lateFor.
 	lateAfter = 250 * time.Millisecond
 	lateFor   = time.Second
 
@@ -19,8 +20,9 @@ const (
 
 var errStarved = admit.Overloaded(admit.LeastRetry, "this node gets too little processor time to drop a closed query")
 
-// punctuality tells whether a node has lately kept its promise of heartbeats. If it has not, a client's silent socket says
-// nothing against the path to it. So other nodes let no client of this one win a race (package watch), and nor does this one.
+// punctuality tells whether a node has lately kept its promise of heartbeats. If it has not, a client's silent socket
+// says nothing against the path to it. So other nodes let no client of this one win a race (package watch), and nor
+// does this one.
 //
 // Suppose that a node is slow for three seconds, or all nodes are. Each active client then races its socket. If those
 // races were won, thousands of clients would drop sockets that are sound, to wait in another node's line.
@@ -42,7 +44,8 @@ func (p *punctuality) late(now time.Duration) bool {
 
 func (s *Server) isLate() bool { return s.punctuality.late(uptime()) }
 
-// closeQueries counts their grace period from when the message came, which on a starved node may be seconds before it was read.
+// closeQueries counts their grace period from when the message came, which on a starved node may be seconds before it
+// was read.
 // The kernel knows only when the last input came. If that leaves it too far in doubt, the client is let go.
 func (c *session) closeQueries(ids []uint32, read time.Time) error {
 	heard := time.Now().Add(-c.socket.Conn.SilentFor())
@@ -56,9 +59,9 @@ func (c *session) closeQueries(ids []uint32, read time.Time) error {
 	return nil
 }
 
-// review comes before a frame of a node that may be starved or stuck. Such a node can still send frames, by which its client
-// stays, while it fails to drop a closed query, or to read the message that closes one. Nothing else is a reason to close a socket
-// for the node's own slowness.
+// review comes before a frame of a node that may be starved or stuck. Such a node can still send frames, by which its
+// client stays, while it fails to drop a closed query, or to read the message that closes one. Nothing else is a reason
+// to close a socket for the node's own slowness.
 func (c *session) review() {
 	s, in := c.server, &c.reader.input
 	if !c.joined.Load() {

@@ -145,7 +145,8 @@ func TestANodeSaysThatItIsLateBeforeAnyClientRaces(t *testing.T) {
 			var heardAt atomic.Int64
 			heardAt.Store(int64(uptime()))
 			go func() {
-				for _, err := ws.ReadFrame(p); err == nil; _, err = ws.ReadFrame(p) {
+				frames := make([]byte, 1<<10)
+				for _, err := p.Read(frames); err == nil; _, err = p.Read(frames) {
 					heardAt.Store(int64(uptime()))
 				}
 			}()

@@ -197,7 +197,7 @@ func (d *decoder) hello(from *input, text []byte, into any) error {
 		}
 	}
 	if len(text) <= smallMessageBytes {
-		d.admission.Decode(from.socket.ctx.Done(), read)
+		d.admission.Decode(from.socket.ctx.Done(), from.socket.session.dialed, read)
 		return err
 	}
 	d.largeHello.Lock()

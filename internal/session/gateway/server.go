@@ -175,8 +175,8 @@ func (s *Server) LinkUse() float64 { return s.outbox.Link.Crowding(time.Now()) }
 // HasCrowd reports whether far more clients are waiting to be loaded than do at ordinary times.
 func (s *Server) HasCrowd() bool { return s.admission.HasCrowd() || s.connLimiter.HasCrowd() }
 
-// ShortOfTime is the one sign that a node should be sent no client for load: its own work waits, or its line is long. How far
-// behind Postgres it is says nothing of that.
+// ShortOfTime is the one sign that a node should be sent no client for load: its own work waits, or its line is long.
+// How far behind Postgres it is says nothing of that.
 func (s *Server) ShortOfTime() bool {
 	return s.isLate() || s.connected().Late > lateAfter || s.admission.IsLong()
 }

@@ -18,8 +18,8 @@ const (
 	restBeats, spareBeats = 3, 8
 	// A client has a tenth of a beat to hear from a node that is said to be silent. A spare may speak no more often.
 	headStartsInBeat = 10
-	// A dialed spare waits for a slow node for no longer than this. Its client has by then all but given up the silent socket,
-	// and one that moves by that dial has not yet given up the dial.
+	// A dialed spare waits for a slow node for no longer than this. Its client has by then all but given up the silent
+	// socket, and one that moves by that dial has not yet given up the dial.
 	longestHold = 2500 * time.Millisecond
 )
 

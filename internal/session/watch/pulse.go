@@ -104,8 +104,8 @@ func (w *Watcher) noteDial(p *Peer, err error) {
 
 var errNoAnswer = errors.New("there is no answer")
 
-// Unreached returns why a node has not once been reached, though it has been known for some seconds. That shows a fault of
-// the setup, and not of the moment. The receiver may be nil.
+// Unreached returns why a node has not once been reached, though it has been known for some seconds. That shows a fault
+// of the setup, and not of the moment. The receiver may be nil.
 func (w *Watcher) Unreached(id string) error {
 	p := w.Peer(id)
 	if p == nil {

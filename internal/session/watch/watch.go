@@ -31,10 +31,11 @@ import (
 // Times are in pulses, of which a heartbeat's interval has fifteen.
 const (
 	pulsesInBeat = 15
-	// A pulse is overdue after overduePulses, and a node that has missed one is stalled. It is silent after silentPulses, which a
-	// standstill of a second stays short of.
+	// A pulse is overdue after overduePulses, and a node that has missed one is stalled. It is silent after
+	// silentPulses, which a standstill of a second stays short of.
 	overduePulses, stalledPulses, silentPulses = 1.25, 2.5, 7.5
-	// One that only others hear counts as slow until gracePulses after its last pulse. After that, the link to it is to blame.
+	// One that only others hear counts as slow until gracePulses after its last pulse. After that, the link to it is to
+	// blame.
 	gracePulses = 10
 	// One that was stalled and is back has catchUpPulses to reach its clients.
 	catchUpPulses = 5
@@ -84,11 +85,12 @@ type Peer struct {
 // Alive reports whether the node has been heard of lately. The receiver may be nil.
 func (p *Peer) Alive() bool { return p != nil && p.alive.Load() }
 
-// Watches reports whether the node would raise an alarm if this one fell silent now. It raises no second one while it takes
-// this one for silent already, as when only its own path here has broken. The receiver may be nil.
+// Watches reports whether the node would raise an alarm if this one fell silent now. It raises no second one while it
+// takes this one for silent already, as when only its own path here has broken. The receiver may be nil.
 func (p *Peer) Watches() bool { return p.Alive() && !p.lostUs.Load() }
 
-// Silent reports whether the node has not been heard of lately, through no fault of the watcher's. The receiver may be nil.
+// Silent reports whether the node has not been heard of lately, through no fault of the watcher's. The receiver may be
+// nil.
 func (p *Peer) Silent() bool { return p != nil && p.silent.Load() }
 
 // Watcher is one node's view of the others.
@@ -172,8 +174,8 @@ func (w *Watcher) countAlive(test func(*Peer) bool) (n int) {
 	return n
 }
 
-// AwaitSlow is for a client that would leave a node. It waits while that node is slow, and so lets its heartbeats win. It
-// returns at once for a node that is well, silent or nil.
+// AwaitSlow is for a client that would leave a node. It waits while that node is slow, and so lets its heartbeats win.
+// It returns at once for a node that is well, silent or nil.
 func (w *Watcher) AwaitSlow(ctx context.Context, p *Peer) {
 	if p == nil {
 		return

@@ -6,8 +6,8 @@
  * - For a **race**, when the present socket has been silent for suspiciously long, or at an alarm. The spare takes over if it
  *   is ready before that one speaks, so a client whose own network has stalled stays where it is.
  * - For a **hand-over**, when the node has asked the client to move. The spare takes over once the next node has opened the
- *   client's views. If it fails, the client stays until it is asked again. No race cuts it short: the next node would serve
- *   the client no sooner, and the present one may only be slow.
+ *   client's views. If it fails, the client stays until it is asked again. No race cuts it short: the next node would
+ *   serve the client no sooner, and the present one may only be slow.
  */
 import { attempt } from "../attempt.ts";
 import type { Route } from "./fallback.ts";
