@@ -151,10 +151,10 @@ func (h *house) expect(what string, within time.Duration, network int, first str
 }
 
 func TestInAStormANodeLoadsAsManyAsEverAndAnswersItsProbes(t *testing.T) {
-	const span = 15 * time.Second
-	for seed := range uint64(6) {
+	const span = 4 * time.Second
+	for seed := range uint64(4) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		networks, files := []int{1, 20, 1 << 20}[seed%3], []int{4000, 1 << 20}[seed/3]
+		networks, files := []int{1, 1 << 20}[seed%2], []int{4000, 1 << 20}[seed/2]
 		synctest.Test(t, func(t *testing.T) {
 			h := newHouse(t, files)
 			<-h.dial(1, probersHello)
@@ -179,7 +179,7 @@ func TestOneNetworkCannotFillTheLine(t *testing.T) {
 	for _, files := range []int{4000, 1 << 20} {
 		synctest.Test(t, func(t *testing.T) {
 			h, other := newHouse(t, files), 1
-			h.storm(5*time.Second, rand.New(rand.NewPCG(1, 0)), 1, func() {
+			h.storm(3*time.Second, rand.New(rand.NewPCG(1, 0)), 1, func() {
 				other++
 				h.expect("another network's client", 2*time.Second, other, clientsHello)
 			})

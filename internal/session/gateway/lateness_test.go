@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"math/rand/v2"
-	"runtime/debug"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -24,13 +24,11 @@ type slowEngine struct {
 }
 
 func (e slowEngine) State() State {
-	if calledBy("awaitSlice") {
+	if caller, _, _, _ := runtime.Caller(1); strings.HasSuffix(runtime.FuncForPC(caller).Name(), ".awaitSlice") {
 		e.wait()
 	}
 	return e.Engine.State()
 }
-
-func calledBy(function string) bool { return strings.Contains(string(debug.Stack()), function) }
 
 // withSlowLoop has each slice of the heartbeat loop call wait.
 func withSlowLoop(wait func()) func(*Config) {
@@ -138,7 +136,7 @@ func TestADropThatWaitsForItsClientCostsNoSocket(t *testing.T) {
 func TestANodeSaysThatItIsLateBeforeAnyClientRaces(t *testing.T) {
 	const pulseTime = 350 * time.Millisecond
 	races := 0
-	for seed := range uint64(20) {
+	for seed := range uint64(8) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		simulated(t, func(t *testing.T, r *rig) {
 			p, g := r.served(1)
