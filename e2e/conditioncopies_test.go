@@ -65,6 +65,7 @@ func TestACopyOfARowWaitsForTheWritesThatItMayHaveShown(t *testing.T) {
 		}
 	}
 	w.exec("UPDATE plain SET body = 'theirs', version = 2")
+	w.must(e.CatchUp(w.ctx())) // so the write gives the version that the replica has
 	want(save("mine", 2), "changed")
 	want(save("more", 3).RawSeen(copyOf(`{"id": "1", "body": "mine", "version": 2}`)), "changed")
 	for _, k := range e.KeptWrites() {

@@ -1,9 +1,9 @@
 package core
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
-	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -313,29 +313,41 @@ func (c *Core) Seen(op protocol.Op, column string, answers []Answer) (s Sighting
 // Sources returns the names of the pending and failed writes from which a copy of an operation's row may have values.
 func (c *Core) Sources(op, copied protocol.Op, compared []string) (names []string) {
 	ws := &c.writes
-	note := func(name string, ops iter.Seq[protocol.Op]) {
+	note := func(name string, ops []protocol.Op) {
 		types := protocol.ValueTypes{}
-		for other := range ops {
-			if other = types.Next(other); other.Expect == "" && name != "" && !slices.Contains(names, name) &&
+		for _, other := range ops {
+			if other = types.Next(asMade(other, ops)); other.Expect == "" && name != "" && !slices.Contains(names, name) &&
 				other.Table() == op.Table() && c.IsSameRow(op, other) && ws.synced.replica.MayHaveGiven(other, copied, compared) {
 				names = append(names, name)
 			}
 		}
 	}
 	for _, k := range ws.kept.writes {
-		note(k.Write.name(), k.Write.allOps)
+		note(k.Write.name(), slices.Collect(k.Write.allOps))
 	}
 	for _, key := range ws.spellings(op) {
 		item, _ := ws.synced.replica.ItemOf(key)
 		for _, e := range ws.log.byRow[item] {
 			if e.failed || ws.log.pending[e.ref] != nil {
+				var ops []protocol.Op
 				for _, edit := range e.edits {
-					note(e.name, slices.Values([]protocol.Op{edit.Op}))
+					ops = append(ops, edit.Op)
 				}
+				note(e.name, ops)
 			}
 		}
 	}
 	return names
+}
+
+// asMade takes no value for a repeat if a condition of the write expects another: its form had an earlier row than the replica.
+func asMade(op protocol.Op, write []protocol.Op) protocol.Op {
+	op.Same = slices.DeleteFunc(slices.Clone(op.Same), func(column string) bool {
+		return slices.ContainsFunc(write, func(other protocol.Op) bool {
+			return other.Expect == op.Table() && other.Row[column] != nil && !bytes.Equal(other.Row[column], op.Row[column])
+		})
+	})
+	return op
 }
 
 // IsSameRow reports whether two operations name one row, or one of them names none.

@@ -38,10 +38,10 @@ func sightOf(t *row.Table, column int, cell row.Cell) Sight {
 // Edit is what one of a write's operations or conditions says of its row.
 type Edit struct {
 	Item
-	Op       protocol.Op // unless it is a condition
-	Replaces bool        // it is an insert or a delete
-	Expects  bool        // it is a condition
-	After    []string    // as in that
+	Op       protocol.Op
+	Replaces bool     // it is an insert or a delete
+	Expects  bool     // it is a condition
+	After    []string // as in that
 
 	table *row.Table
 	cells map[int]row.Cell
@@ -126,7 +126,7 @@ func (tx *Tx) noteWritten(t *row.Table, data, old row.Row, op protocol.Op, given
 func (tx *Tx) noteCondition(op protocol.Op) {
 	if t, key := tx.replica.keyOf(op); key != nil {
 		cells, _, _ := parseCells(t, op) // one that no longer fits its table gives none
-		tx.Edits = append(tx.Edits, Edit{Item: writtenItem(t, key), Expects: true, After: op.After, table: t, cells: cells})
+		tx.Edits = append(tx.Edits, Edit{Item: writtenItem(t, key), Op: op, Expects: true, After: op.After, table: t, cells: cells})
 	}
 }
 

@@ -98,3 +98,11 @@ func TestATrailOutlastsARename(t *testing.T) {
 	write.Ops[0].Update, write.Ops[1].Expect, write.Ops[2].Expect = "task", "task", "task"
 	j.try(write, "saved")
 }
+
+func TestAConditionOnALaterRowVouchesForNoEarlierOne(t *testing.T) {
+	j := newJobs(t, tidyJobs)
+	j.exec("UPDATE job SET report = 'theirs'")
+	j.try(j.edit("a.1", `"status": "done"`, `"rev": 2`), "saved")
+	j.try(over(j.edit("a.2", report, `"rev": 1`, "a.1"), "rev", "1"), "changed")
+	j.try(over(j.edit("a.3", report, `"rev": 2`, "a.1"), "rev", "2"), "saved")
+}

@@ -153,7 +153,7 @@ func (d database) save(w *write, a app, f flaw) database {
 	}
 	for c := range columns {
 		given, noted := w.sets[c], step{by: w.name, found: found[c]}
-		if c == w.on {
+		if c == w.on && (w.after != 0 || given != 0) {
 			given = w.shown
 		} else if given != left[c] && found.exists() {
 			noted.guessed, given = given != 0, 0

@@ -46,7 +46,7 @@ END $$;
 
 -- A trail says how one user's latest writes have led to those of a row's values that triggers made. "cells" has, by column number,
 -- {"value": HASH, "steps": [[NAME, HASH], ...]}: the value that they left, and in their order each write with the value that it
--- found. A write that made the row, stored its own value or had the column in its condition has null there, and is the first.
+-- found. A write that made the row, stored its own value or was led there by its condition has null there, and is the first.
 -- A step ends with true if its write gave a value that was not stored: the device showed that, and not what any step had found.
 -- Under "" it has the latest writes that name others on the trail, each as [NAME, [NAME, ...]]. "lsn" is the latest write's.
 CREATE TABLE IF NOT EXISTS levada.trail (

@@ -30,6 +30,7 @@ func (t *transaction) addConditions(w Write, size *expansion) *protocol.Error {
 	for _, op := range w.Ops {
 		changed[op.Update], changed[op.Delete], guarded = true, true, guarded || len(op.After) > 0
 	}
+	given := columnsGiven(w.Ops)
 	m, named := makerOf(w)
 	var contents string
 	if isNameless(w) {
@@ -51,7 +52,7 @@ func (t *transaction) addConditions(w Write, size *expansion) *protocol.Error {
 		t.enter(o)
 		c := &condition{trace{operation: o, maker: m, after: op.After}, t.policy.confirmedIn(op, o, size), contents, w.Follows}
 		if c.watched = slices.DeleteFunc(slices.Clone(o.columns), o.isKey); named && !o.inert {
-			t.traces = append(t.traces, &c.trace)
+			t.traces = append(t.traces, c.traces(given[op.Expect])...)
 		}
 		if hasSubquery(o.readFixed) || c.mayBeLed() {
 			t.statements = append(t.statements, o.statement(c.lock))
@@ -59,6 +60,20 @@ func (t *transaction) addConditions(w Write, size *expansion) *protocol.Error {
 		t.statements, t.last = append(t.statements, o.statement(c.check)), o
 	}
 	return nil
+}
+
+// columnsGiven returns the names of the columns that some updates set, by table.
+func columnsGiven(ops []protocol.Op) map[string]map[string]bool {
+	given := map[string]map[string]bool{}
+	for _, op := range ops {
+		if given[op.Update] == nil {
+			given[op.Update] = map[string]bool{}
+		}
+		for name := range op.Row {
+			given[op.Update][name] = given[op.Update][name] || !slices.Contains(op.Same, name)
+		}
+	}
+	return given
 }
 
 func (t *transaction) parseCondition(op protocol.Op, claims query.Values, size *expansion) (*operation, *protocol.Error) {
@@ -99,6 +114,22 @@ func (c *condition) hashOfConfirmed(b *changeBuilder, column int) string {
 		return hashOfNull
 	}
 	return b.hash(column, b.typed(column, b.arg(value)))
+}
+
+// traces returns what the condition adds to its row's trail. One that names no write may have been made on a later row than the
+// device shows, as on a server's snapshot. So it vouches only for the columns that its write sets, and has found the others.
+func (c *condition) traces(given map[string]bool) []*trace {
+	if c.mayBeLed() {
+		return []*trace{&c.trace}
+	}
+	isSet := func(column int) bool {
+		names := c.table.Columns[column]
+		return given[names.Name] || slices.ContainsFunc(names.Formerly, func(name string) bool { return given[name] })
+	}
+	set, found := c.trace, c.trace
+	found.watched, found.asFound = slices.DeleteFunc(slices.Clone(c.watched), isSet), true
+	set.watched = slices.DeleteFunc(slices.Clone(c.watched), func(column int) bool { return slices.Contains(found.watched, column) })
+	return slices.DeleteFunc([]*trace{&set, &found}, func(tr *trace) bool { return len(tr.watched) == 0 })
 }
 
 // mayBeLed reports whether a trail could explain a value that differs.

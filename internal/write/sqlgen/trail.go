@@ -34,6 +34,7 @@ type trace struct {
 	after   []string // as in a condition
 	watched []int    // the columns
 	setting string   // that has the hashes which it found in those, if it looks
+	asFound bool     // its values are what its write has found, and not what that gives
 	atStart string   // likewise for what its write found, if that has looked
 }
 
@@ -221,12 +222,16 @@ func (tr *trace) leave(b *changeBuilder) {
 	}
 	b.add("SELECT NULL, levada.leave_trail(", b.rowName(), ", ", b.arg([]byte(tr.owner)), ", ", b.arg([]byte(tr.name)), ", ",
 		b.texts(tr.after), ", ", b.arg(strconv.AppendUint(nil, tr.seen, 10)), ", ",
-		strconv.FormatBool(tr.asked.Expect != ""), ", ", b.texts(names), ", ARRAY[")
-	b.list(tr.watched, ", ", func(column int) string { return tr.given(b, column) })
-	if b.add("]::int8[], "); tr.setting == "" {
+		strconv.FormatBool(tr.asked.Expect != ""), ", ", b.texts(names), ", ")
+	if tr.asFound {
 		b.add("NULL, ")
-	} else {
+	}
+	b.add("ARRAY[")
+	b.list(tr.watched, ", ", func(column int) string { return tr.given(b, column) })
+	if b.add("]::int8[], "); tr.setting != "" {
 		b.add("pg_catalog.current_setting(", tr.setting, ")::int8[], ")
+	} else if !tr.asFound {
+		b.add("NULL, ")
 	}
 	tr.addStored(b)
 	b.add(")")

@@ -158,6 +158,18 @@ test.for<[string, (row: any) => object, boolean]>([
   expect(await codes([save({ ...(await client.fetch(q.doc))[0] })])).toEqual(["saved"]);
 });
 
+test("a form that saves twice on a change that it hides replaces that neither time", async () => {
+  const { rig, q, connect } = await startWorld(docs, ["doc"]);
+  const client = connect();
+  await client.preload(q.doc).complete;
+  await rig.sql("UPDATE doc SET body = 'theirs', version = 2");
+  await client.catchUp();
+  const save = (version: number) =>
+    client.update("doc", { id: 1, body: "mine", version: version + 1 }, { ...onVersion, seen: { id: 1, version } });
+  expect(await codes([save(1), save(2)])).toEqual(["changed", "changed"]);
+  expect(await codes([save(2)])).toEqual(["changed"]);
+});
+
 test("a part of a row counts as seen beside a rejected write that hid nothing", async () => {
   const { q, connect } = await startWorld(`${docs}; ALTER TABLE doc ADD CHECK (body <> 'bad')`, ["doc"]);
   const client = connect();

@@ -54,7 +54,12 @@ export interface Showing {
 export interface Shows {
   firstShown?: readonly Showing[];
   lastShown?: readonly Showing[];
+  /** A mutator's guess follows the rows, so it also has the latest others. */
+  shownBetween?: (readonly Showing[])[];
 }
+
+/** Of one mutator. */
+const GUESSES_KEPT = 100;
 
 /** Follows a write's guess, which began at a mark. */
 export function noteLaid(replica: Replica, mark: number, body: Body, write: Shows): void {
@@ -74,7 +79,12 @@ export function noteLaid(replica: Replica, mark: number, body: Body, write: Show
     if (row) beneathRow.set(row, list);
     shown.push({ table, id, row, confirmed, lowest });
   }
-  if (shown[0]) [write.firstShown, write.lastShown] = [write.firstShown ?? shown, shown];
+  if (!shown[0]) return;
+  const { firstShown = shown, lastShown = firstShown } = write;
+  const isNew = !body.ops && lastShown.some(({ row }, at) => row?.bytes !== shown[at]?.row?.bytes);
+  if (isNew && lastShown !== firstShown)
+    write.shownBetween = [...(write.shownBetween ?? []), lastShown].slice(-GUESSES_KEPT);
+  [write.firstShown, write.lastShown] = [firstShown, shown];
 }
 
 function namedByRow(replica: Replica, ops: readonly Op[]): Map<string, Set<string>> {

@@ -116,7 +116,8 @@ function onCopy(screen: Screen, subject: Subject, { columns, seen }: Condition, 
     return spelledRows.get(row!) ?? new Map();
   }
   const isOfRow = (of: Table, id: Sortable) => of.layout.name === name && ids.includes(id);
-  const of: Copied = { copy: spell(seen!), columns, spell: spellRow, isOfRow, now: spellRow(table, row) };
+  const expected = (ops: readonly Op[]) => spellOps(ops.filter((op) => op.expect === name && isTheRow(op.row)));
+  const of: Copied = { copy: spell(seen!), columns, spell: spellRow, expected, isOfRow, now: spellRow(table, row) };
   const isCurrent = row && provesShown(of, of.now, spellRow(table, screen.replica.confirmedIn(table)(id!)));
   const lowest = list && screen.pending.find(({ body }) => nameOf(body) === list.lowest);
   const shown = isCurrent
@@ -124,9 +125,9 @@ function onCopy(screen: Screen, subject: Subject, { columns, seen }: Condition, 
     : proven(of, screen.settled.all, screen.pending);
   const kept = screen.kept.all().flatMap(({ body }) => {
     const ops = body.ops?.filter((op) => tableOf(op) === name && isTheRow(op.row)) ?? [];
-    const [given, expected] = [false, true].map((expects) => spellOps(ops.filter((op) => !!op.expect === expects)));
-    const repeated = ops.flatMap((op) => op.same ?? []).map((column) => [column, given!.get(column)] as const);
-    return (ops[0] && isSuspect(of, given!, new Map([...repeated, ...expected!])) && nameOf(body)) || [];
+    const given = spellOps(ops.filter((op) => !op.expect));
+    const repeated = ops.flatMap((op) => op.same ?? []).map((column) => [column, given.get(column)] as const);
+    return (ops[0] && isSuspect(of, given, new Map([...repeated, ...expected(ops)])) && nameOf(body)) || [];
   });
   const after = new Set([...suspects(of, screen.settled.failed, isCurrent ? [] : screen.pending), ...kept]);
   const values = expect(seen!, shown?.names, shown?.origin);

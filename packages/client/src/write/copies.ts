@@ -7,6 +7,7 @@ import type { Sortable } from "../replica/decode.ts";
 import type { Row, Table } from "../replica/table.ts";
 import { nameOf, type Showing } from "./beneath.ts";
 import type { Guessable } from "./guess.ts";
+import type { Op } from "./op.ts";
 
 /** So much is remembered of the saved writes. To forget one can only have a write rejected. */
 const [SAVED_KEPT, SAVED_BYTES] = [1024, 1 << 20];
@@ -14,13 +15,15 @@ const [SAVED_KEPT, SAVED_BYTES] = [1024, 1 << 20];
 export interface Laid {
   readonly name: string;
   readonly failed?: boolean;
+  readonly conditions: readonly Op[];
   readonly showings: readonly Showing[];
 }
 
-const laidOf = ({ body, firstShown = [], lastShown = [] }: Guessable, failed?: boolean): Laid => ({
+const laidOf = ({ body, firstShown = [], shownBetween = [], lastShown = [] }: Guessable, failed?: boolean): Laid => ({
   name: nameOf(body)!,
   failed,
-  showings: firstShown === lastShown ? firstShown : [...firstShown, ...lastShown],
+  conditions: body.ops?.filter((op) => op.expect) ?? [],
+  showings: firstShown === lastShown ? firstShown : [...firstShown, ...shownBetween.flat(), ...lastShown],
 });
 
 const bytesOf = ({ showings }: Laid) => showings.reduce((sum, { row }) => sum + (row?.bytes.length ?? 0), 0);
@@ -57,6 +60,8 @@ export interface Copied {
   readonly copy: Spelled;
   readonly columns: readonly string[];
   readonly spell: (table: Table, row: Row | undefined) => Spelled;
+  /** The values that some conditions expect of the row. */
+  readonly expected: (conditions: readonly Op[]) => Spelled;
   readonly isOfRow: (table: Table, id: Sortable) => boolean;
   /** The row as it is shown. */
   readonly now: Spelled;
@@ -85,7 +90,8 @@ export function suspects(of: Copied, failed: Iterable<Laid>, pending: readonly G
   const { copy, columns, spell } = of;
   const writes = showingsOf(of, [...failed, ...pending.map((write) => laidOf(write))]);
   return [...writes].flatMap(([laid, showings]) => {
-    const origin = spell(showings[0]!.table, showings[0]!.confirmed);
+    // A form's write may have been made on an earlier row than the one on which it was laid.
+    const origin = new Map([...spell(showings[0]!.table, showings[0]!.confirmed), ...of.expected(laid.conditions)]);
     const mayBeSource = (showing: Showing) => {
       const [row, confirmed] = [spell(showing.table, showing.row), spell(showing.table, showing.confirmed)];
       if (!agree(copy, row, columns) || (laid.failed && isLater(of, row))) return false;
