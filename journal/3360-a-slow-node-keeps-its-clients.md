@@ -26,6 +26,8 @@ All of that is on the nodes, so it serves earlier clients too. Nodes now watch e
 - A race no longer cuts a hand-over short. The next node would have served the client no sooner.
 - A hand-over's dial names no node, so it does not wait. An earlier client's looks like a race, and for its sake a dialed race waits for at most 2.5 s.
 
+We first used the same 250 ms where a node refuses spares for its own lateness. Nodes that paused for 300 ms in each second then took no hand-over at all. That refusal is back at 600 ms, and is only for races.
+
 A client still leaves after 4.8 s without any frame, as promise 34 says.
 
 ## Closed queries

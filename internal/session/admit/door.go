@@ -19,7 +19,7 @@ const (
 	// mostAtDoor bounds the dials that wait, where files do not. Each takes a few kilobytes in the kernel.
 	mostAtDoor = 1 << 15
 	// So many dials are let in before those have had the time to join a queue, where they count.
-	doorBatch = 16
+	doorBatch, batchGap = 16, 250 * time.Microsecond
 )
 
 // opening is the first bytes of a connection.
@@ -50,7 +50,7 @@ type Door struct {
 
 	passing chan accepted // that need not wait
 	knocked chan struct{} // signalled when a dial has begun to wait
-	letIn   int
+	letIn   int           // in a row
 }
 
 type accepted struct {
@@ -125,8 +125,9 @@ func (d *Door) Accept() (net.Conn, error) {
 			return a.conn, a.err
 		default:
 		}
-		if d.letIn%doorBatch == doorBatch-1 {
-			d.letIn++
+		if d.letIn >= doorBatch {
+			d.letIn = 0
+			time.Sleep(batchGap)
 			runtime.Gosched()
 		}
 		c, hasTurn, others := d.line.nextDial()
@@ -141,7 +142,7 @@ func (d *Door) Accept() (net.Conn, error) {
 			continue
 		}
 		knocked, review := d.knocked, (<-chan time.Time)(nil)
-		if others {
+		if d.letIn = 0; others {
 			knocked, review = nil, time.After(reviewGap)
 		}
 		select {

@@ -13,6 +13,8 @@ const (
 	// for lateFor.
 	lateAfter = 250 * time.Millisecond
 	lateFor   = time.Second
+	// One whose frames are as late as a race takes has stalled, and needs stalledFor to reach all its clients again.
+	stalledAfter, stalledFor = 600 * time.Millisecond, 2 * time.Second
 
 	// A client whose closed query is still synced so long after its grace period is let go, which ends the query too.
 	mostOverdue = 2 * time.Second
@@ -20,29 +22,38 @@ const (
 
 var errStarved = admit.Overloaded(admit.LeastRetry, "this node gets too little processor time to drop a closed query")
 
-// punctuality tells whether a node has lately kept its promise of heartbeats. If it has not, a client's silent socket
-// says nothing against the path to it. So other nodes let no client of this one win a race (package watch), and nor
-// does this one.
+// punctuality tells whether a node has lately kept its promise of heartbeats. While it is late, a client's silent
+// socket says nothing against the path to it. So other nodes let no client of this one win a race (package watch).
 //
-// Suppose that a node is slow for three seconds, or all nodes are. Each active client then races its socket. If those
-// races were won, thousands of clients would drop sockets that are sound, to wait in another node's line.
+// If it has stalled, it lets none win here either. Suppose that all nodes stand still for three seconds. Each active
+// client then races its socket, and the kernel queues those dials. If a node took them when it woke, before any pulse
+// had told it of the others, thousands of clients would drop sockets that are sound.
 //
-// The heartbeat loop calls note, and any goroutine may call late. Times are uptimes.
-type punctuality struct{ notedAt, lateUntil atomic.Int64 }
+// The heartbeat loop calls note, and any goroutine may ask. Times are uptimes.
+type punctuality struct{ notedAt, lateUntil, stalledUntil atomic.Int64 }
 
 func (p *punctuality) note(now, delay time.Duration) {
-	if max(delay, now-time.Duration(p.notedAt.Load())) > lateAfter {
+	delay = max(delay, now-time.Duration(p.notedAt.Load()))
+	if delay > lateAfter {
 		p.lateUntil.Store(int64(now + lateFor))
+	}
+	if delay > stalledAfter {
+		p.stalledUntil.Store(int64(now + stalledFor))
 	}
 	p.notedAt.Store(int64(now))
 }
 
-// late is also true just after a pause of the whole process, before the heartbeat loop has run again.
-func (p *punctuality) late(now time.Duration) bool {
-	return now-time.Duration(p.notedAt.Load()) > lateAfter || now < time.Duration(p.lateUntil.Load())
+// exceeds is also true just after a pause of the whole process, before the heartbeat loop has run again.
+func (p *punctuality) exceeds(delay time.Duration, until *atomic.Int64) bool {
+	now := uptime()
+	return now-time.Duration(p.notedAt.Load()) > delay || now < time.Duration(until.Load())
 }
 
-func (s *Server) isLate() bool { return s.punctuality.late(uptime()) }
+func (s *Server) isLate() bool { return s.punctuality.exceeds(lateAfter, &s.punctuality.lateUntil) }
+
+func (s *Server) hasStalled() bool {
+	return s.punctuality.exceeds(stalledAfter, &s.punctuality.stalledUntil)
+}
 
 // closeQueries counts their grace period from when the message came, which on a starved node may be seconds before it
 // was read.

@@ -195,6 +195,28 @@ func TestNoRaceIsWonAgainstANodeThatIsOnlySlow(t *testing.T) {
 	})
 }
 
+func TestALateNodeStillTakesHandOvers(t *testing.T) {
+	for pause, refused := range map[time.Duration]string{300 * time.Millisecond: "", 900 * time.Millisecond: "spare=gone"} {
+		var pausedAt time.Time
+		watching(t, func(t *testing.T, r *rig, _ func()) {
+			time.Sleep(5 * time.Second)
+			for _, query := range []string{"spare", "spare=gone"} {
+				if _, err := r.upgrade(query); (err != nil) != (query == refused) || !r.isLate() {
+					t.Errorf("with pauses of %v, a dial for %q got %v", pause, query, err)
+				}
+			}
+			if refused == "" {
+				r.keepSpare(1)
+			}
+		}, withSlowLoop(func() {
+			if time.Since(pausedAt) >= time.Second {
+				pausedAt = time.Now()
+				time.Sleep(pause)
+			}
+		}))
+	}
+}
+
 func TestANodeWithoutSparesStillNamesItselfForRaces(t *testing.T) {
 	watching(t, func(t *testing.T, r *rig, _ func()) {
 		hello := helloOf(1)

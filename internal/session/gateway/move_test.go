@@ -149,7 +149,7 @@ func TestADrainGoesOnWhileClientsLeaveUntilItsTimeIsNearlyUp(t *testing.T) {
 
 // dialSpare returns how the node answers the upgrade of a spare socket.
 func (r *rig) dialSpare() error {
-	_, _, err := ws.Dialer{}.Upgrade(r.connection(), &url.URL{Host: "node", Path: "/sync", RawQuery: protocol.SpareQuery})
+	_, _, err := ws.Dialer{}.Upgrade(r.connection(), &url.URL{Host: "node", Path: "/sync", RawQuery: "spare=self"})
 	return err
 }
 
@@ -251,11 +251,11 @@ func TestANodeThatHasJustStalledRefusesSpares(t *testing.T) {
 				t.Errorf("after %v a spare got %v", at, got)
 			}
 		}
-		wantAt(lateAfter/2, nil)
+		wantAt(stalledAfter/2, nil)
 		wantAt(stall-time.Second, ws.StatusError(503))
 		r.connect(helloOf(1)) // a client that has no socket is still welcome
-		wantAt(stall+lateFor/2, ws.StatusError(503))
-		wantAt(stall+2*lateFor, nil)
+		wantAt(stall+stalledFor/2, ws.StatusError(503))
+		wantAt(stall+2*stalledFor, nil)
 	}, withSlowLoop(stallOnce))
 }
 

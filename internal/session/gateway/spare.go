@@ -77,7 +77,9 @@ func (s *Server) refuseSpare(w http.ResponseWriter, r *http.Request) (watched *w
 		held, cancel := context.WithTimeout(r.Context(), longestHold)
 		watcher.AwaitSlow(held, left)
 		cancel()
-		refused = !s.replaces(left)
+		if refused = !s.replaces(left); query.Get(protocol.SpareQuery) == "" { // so it costs no client a socket
+			refused = !s.takesClients()
+		}
 	}
 	if refused {
 		s.counters.sparesRefused.Add(1)
@@ -88,7 +90,11 @@ func (s *Server) refuseSpare(w http.ResponseWriter, r *http.Request) (watched *w
 
 // replaces reports whether a client should give up its socket to a node, which may be nil, for one to this.
 func (s *Server) replaces(left *watch.Peer) bool {
-	return s.sessions.hasRoom() && s.whyNotReady(s.cfg.Engine.State()) == "" && (left.Silent() || !s.isLate())
+	return s.takesClients() && (left.Silent() || !s.hasStalled())
+}
+
+func (s *Server) takesClients() bool {
+	return s.sessions.hasRoom() && s.whyNotReady(s.cfg.Engine.State()) == ""
 }
 
 // keepsSpares leaves some files over, so that the coming and going of clients evicts none.
@@ -212,7 +218,7 @@ func (s *socket) MayRest(rest time.Duration) (behind time.Duration, may bool) {
 func (c *session) Cover() *spare.Cover { return &c.cover }
 
 func (c *session) Invite() bool {
-	if !c.socket.Patched() || c.isAskedToMove() || c.server.isLate() {
+	if !c.socket.Patched() || c.isAskedToMove() || c.server.hasStalled() {
 		return false
 	}
 	c.server.spares.invited.Add(1)
