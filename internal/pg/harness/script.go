@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/pg"
@@ -41,6 +42,7 @@ type scriptedConn struct {
 	cue       func([]byte) Cue
 	streaming atomic.Bool
 
+	reading  sync.Mutex   // the driver drains a connection that it closes, while its background read may go on
 	arriving bytes.Buffer // the start of a message, which a deadline may have interrupted
 	passing  []byte       // what is left of the last whole one
 	silent   bool
@@ -56,6 +58,8 @@ func (c *scriptedConn) Write(data []byte) (int, error) {
 
 func (c *scriptedConn) Read(into []byte) (int, error) {
 	const frameHeader, walHeader = 1 + 4, 1 + 3*8
+	c.reading.Lock()
+	defer c.reading.Unlock()
 	if !c.streaming.Load() {
 		if _, err := c.from.Peek(1); err != nil { // the driver may begin this read before it asks for the stream
 			return 0, err
