@@ -115,13 +115,17 @@ func (c *crowd) replace(seat int, due measure.Time) bool {
 }
 
 // storm keeps half of the seats arriving whenever it is told to, and so offers the nodes more than any can load. It
-// passes over full clients, each of which leaves a history.
+// passes over full clients, each of which leaves a history, and over those that were drawn to be checked at the end.
 func (c *crowd) storm(ctx context.Context, ends *atomic.Int64) {
+	var seats []int
+	for seat := 0; seat < len(c.seats); seat += 2 {
+		if !c.roles[seat].full && !c.seats[seat].Load().checkedAtEnd {
+			seats = append(seats, seat)
+		}
+	}
 	for measure.Sleep(ctx, 100*time.Millisecond) {
-		for seat := 0; seat < len(c.seats) && c.clock.Now() < measure.Time(ends.Load()); seat += 2 {
-			if !c.roles[seat].full {
-				c.replace(seat, c.clock.Now())
-			}
+		for i := 0; i < len(seats) && c.clock.Now() < measure.Time(ends.Load()); i++ {
+			c.replace(seats[i], c.clock.Now())
 		}
 	}
 }
