@@ -5,6 +5,7 @@ import (
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/internal/dev/localpg"
 )
 
 // wantFreshKeys restores one backup some times. Before each restore, the app adds a line that is lost.
@@ -38,8 +39,10 @@ func TestASecondRestoreOfOneBackupGivesNoLostIDAgain(t *testing.T) { wantFreshKe
 
 func TestWritesWaitIfALaterNodeKnowsOfASkipThatARestoreHasUndone(t *testing.T) {
 	t.Parallel()
-	w := start(t, serialLines, devcluster.Options{})
-	restore := w.snapshotDisks()
+	bin := postgresWithPgDump(t)
+	w := start(t, serialLines, devcluster.Options{Postgres: localpg.Options{Bin: bin}})
+	run := w.mustRunPrograms(bin)
+	run(dumpWith)
 	w.resume()
 	u := w.connect(1, client.Options{})
 	w.must(u.insertLine().Wait(w.ctx()))
@@ -47,8 +50,8 @@ func TestWritesWaitIfALaterNodeKnowsOfASkipThatARestoreHasUndone(t *testing.T) {
 	lost := w.value("SELECT id FROM line")
 	u.Close()
 	w.must(w.Nodes[0].Stop())
-	restore()
-	w.levada("resume", "--upstream", w.Upstream).want(0, "No node has said")
+	run(inPlace)
+	w.levada("resume", "--whole", "--upstream", w.Upstream).want(0, "No node has said")
 	w.restart(w.Nodes[0])
 	u = w.connect(1, client.Options{})
 	u.complete(`{"from": "line"}`, nil)

@@ -221,6 +221,7 @@ async function resumeAndWrite(start?: () => Promise<unknown>): Promise<void> {
   await NEW.run("resume", NEW.database);
   await setup();
   await start?.();
+  if (start) await NEW.run("resume", NEW.database); // the nodes know of ids that were skipped since this dump
   const device = await open(NEW, { kind: "go", user: ++users });
   await catchUp(device);
   const [{ tag }] = (await device.app.batch(false)) as [Made];

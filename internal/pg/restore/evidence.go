@@ -15,7 +15,7 @@ import (
 // ErrWholeOrNot is the question after the restore of a dump. One that has left out a table's rows can give the very same
 // database as a whole one.
 var ErrWholeOrNot = errors.New("a dump was restored, and only you know whether it had every row.\n" +
-	"Add --whole if all tables and the schema levada are from one moment, or else --rows-only, which holds every queued write.")
+	"Add --whole if all tables and the schema levada are from one moment, or else --rows-only, which holds every queued write")
 
 // whyApart says why the fence, the ledger and the tables may be from different moments. It returns "" if they are not, and
 // the fence then knows by itself what was lost. The error may be ErrWholeOrNot.

@@ -356,7 +356,7 @@ func dropLeftPublication(ctx context.Context, conn *pgx.Conn, oid uint32) error 
 // checkMayMint fails if a restore has dropped the publication along with tables, since it will make its own.
 func checkMayMint(ctx context.Context, conn *pgx.Conn) error {
 	s, err := seal.Read(ctx, conn)
-	if err != nil || !s.Broken() {
+	if s.Lost = false; err != nil || !s.Broken() { // a loss stops only writes
 		return err
 	}
 	var dropped bool
