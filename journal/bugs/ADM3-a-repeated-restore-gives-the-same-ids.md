@@ -10,4 +10,6 @@
 
 **Tests.** `TestASecondRestoreOfOneBackupGivesNoLostIDAgain`, `TestWritesWaitIfALaterNodeKnowsOfASkipThatARestoreHasUndone`, `TestASequenceThatHasGoneBackIsMovedFromTheLastSkip`.
 
+**What failed.** After a restore of files a node can speak while the command is still skipping, and the command then cleared the wait that the node had asked for. The seeded test met that on busy cores. A skip now records how many earlier ones it knew.
+
 **Cost.** The command waits 10 s if no node runs, and must be run again if a later node knows of an undone skip. It cannot hold back the app's own inserts meanwhile, and says so.

@@ -30,9 +30,10 @@ const SuspectLossSQL = "update levada.seal set lost = true"
 const LeaveEpochSQL = "insert into levada.past select id from levada.epoch where id is not null on conflict do nothing"
 
 // Accept follows Renew in its transaction, once ids have been skipped. It covers every loss so far, also one that
-// nobody has noted yet.
+// nobody has noted yet. Writes go on waiting if a node has told of an earlier skip since this one began.
 func Accept(ctx context.Context, conn *pgx.Conn) error {
-	_, err := conn.Exec(ctx, "update levada.seal set lost = false, resumed_in = "+pg.HistorySQL+"; "+
+	_, err := conn.Exec(ctx, `update levada.seal set lost = exists (select from levada.skips where moved and counted < jsonb_array_length(ids)),
+		resumed_in = `+pg.HistorySQL+"; "+
 		LeaveEpochSQL+"; update levada.past set resumed = true where not resumed")
 	return err
 }

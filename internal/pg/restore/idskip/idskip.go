@@ -132,7 +132,10 @@ func (m Margins) Plan(ctx context.Context, conn *pgx.Conn, synced []uint32) (Pla
 // Postgres refuses that for one that a key may come from. The connection must be in no transaction.
 func (p Plan) Skip(ctx context.Context, conn *pgx.Conn) (r Report, _ error) {
 	var earlier map[string]int64
-	if err := conn.QueryRow(ctx, "select (select reached from levada.skips)").Scan(&earlier); err != nil {
+	var known int
+	err := conn.QueryRow(ctx, "select reached, coalesce(jsonb_array_length(ids), 0) from (select) one left join levada.skips on true").
+		Scan(&earlier, &known)
+	if err != nil {
 		return r, err
 	}
 	reached := map[string]int64{}
@@ -156,7 +159,7 @@ func (p Plan) Skip(ctx context.Context, conn *pgx.Conn) (r Report, _ error) {
 			r.Exceptions = append(r.Exceptions, e)
 		}
 	}
-	return r, record(ctx, conn, reached)
+	return r, record(ctx, conn, reached, known)
 }
 
 const (

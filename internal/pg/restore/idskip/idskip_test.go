@@ -17,7 +17,7 @@ func connect(t *testing.T, url string) *pgx.Conn {
 	conn := pgtest.Connect(t, url)
 	exec(t, conn, `set search_path = pg_catalog; create schema if not exists levada; grant usage on schema levada to public;
 		create or replace function levada.legible(text) returns boolean return true;
-		create table if not exists levada.skips (reached jsonb default '{}', moved bool, heard bool);
+		create table if not exists levada.skips (reached jsonb default '{}', ids jsonb, moved bool, heard bool, counted int);
 		grant all on levada.skips to public; insert into levada.skips select where not exists (table levada.skips);
 		create or replace function levada.add_skips(jsonb, jsonb) returns void
 			begin atomic update levada.skips set reached = reached || $2; end`)

@@ -10,14 +10,15 @@ import (
 // A restore takes back the earlier skips too, so the next would end on the ids that were given after one of those. The
 // nodes' folders outlive it, and each has a copy of levada.skips.
 
-func record(ctx context.Context, conn *pgx.Conn, reached map[string]int64) error {
+// record takes where a skip has ended, and how many earlier ones it knew.
+func record(ctx context.Context, conn *pgx.Conn, reached map[string]int64, known int) error {
 	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 		var err error
 		if len(reached) > 0 {
 			_, err = tx.Exec(ctx, "select levada.add_skips(jsonb_build_array(gen_random_uuid()), $1)", reached)
 		}
 		if err == nil {
-			_, err = tx.Exec(ctx, "update levada.skips set moved = $1, heard = false", len(reached) > 0)
+			_, err = tx.Exec(ctx, "update levada.skips set moved = $1, heard = false, counted = $2", len(reached) > 0, known+1)
 		}
 		return err
 	})

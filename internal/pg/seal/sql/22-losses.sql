@@ -30,6 +30,7 @@ create table if not exists levada.skips (
   ids     jsonb not null default '[]',    -- a random name for each skip
   reached jsonb not null default '{}',    -- by sequence: the furthest that any skip has left it, negated if it descends
   moved   boolean not null default false, -- the last levada resume has moved a sequence
+  counted int not null default 0,         -- how many of the skips it knew, with its own
   heard   boolean not null default false  -- since then, a node that had known this database has given its copy
 );
 
