@@ -18,7 +18,8 @@ test("a write fails with the temporary id of a row that another process has save
 test("a tab in memory knows the temporary id of a row that is pending in another", async () => {
   const { connect, elsewhere } = await startPins();
   const items = new Map<string, string>();
-  vi.stubGlobal("localStorage", { getItem: (key: string) => items.get(key), setItem: items.set.bind(items) });
+  const [getItem, setItem, removeItem] = [items.get.bind(items), items.set.bind(items), items.delete.bind(items)];
+  vi.stubGlobal("localStorage", { getItem, setItem, removeItem });
   vi.stubGlobal("location", new URL("http://localhost"));
   onTestFinished(() => void vi.unstubAllGlobals());
   const [maker, other] = [connect(), await elsewhere()];
@@ -27,4 +28,10 @@ test("a tab in memory knows the temporary id of a row that is pending in another
   const task = maker.insert("task", {});
   await task.queued;
   expect(await other.insert("pin", { id: 1, task_id: task.id }).outcome).toMatchObject({ code: "missing_id" });
+
+  maker.setOffline(false);
+  await task.outcome;
+  await maker.logout();
+  await connect().catchUp();
+  expect([...items.keys()]).toEqual([]);
 });

@@ -13,7 +13,7 @@ import { parseClaims } from "../replica/literal.ts";
 import { fromText } from "../replica/bytes.ts";
 import { MAX_WRITE_BYTES } from "../sync/limits.ts";
 import { newFiles } from "../write/files.ts";
-import { idsIn } from "../write/ids.ts";
+import { forgetSpans, idsIn } from "../write/ids.ts";
 import { guessedTable, type GuessedRow } from "../write/labels.ts";
 import { newLaunch } from "../write/launch.ts";
 import { Replica } from "../replica/replica.ts";
@@ -282,6 +282,7 @@ export class Screen {
     this.#failureListeners.clear();
     if (wipe) this.#empty();
     if (wipe) this.kept.clear();
+    if (wipe) forgetSpans();
     this.settled.clear();
     this.former.clear();
     this.status.set({ connection: "stopped", error: reason, progress: undefined });

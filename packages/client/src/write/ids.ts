@@ -6,6 +6,7 @@
  * and its place among that table's rows. For a mutator, that is the place in its first guess (inserts.ts).
  * The ids have 16 digits: they fit in a double, and sort last, as the real ones will.
  */
+import { attempt } from "../attempt.ts";
 import { own } from "../query/ast.ts";
 import { fromText, hash } from "../replica/bytes.ts";
 import type { Schema } from "../query/schema.ts";
@@ -110,6 +111,13 @@ export function shareSpans(): void {
   } catch {
     // It is missing, full or forbidden.
   }
+}
+
+/** Spans tell how much a user has inserted, so they go at a logout. The page still knows its latest ids. */
+export function forgetSpans(): void {
+  spans = noSpans;
+  storedSpans.delete(TAB_KEY);
+  if ("location" in globalThis) attempt(() => localStorage.removeItem(TAB_KEY));
 }
 
 /** Whether this device has given out an id, or this page any id of a block. */
