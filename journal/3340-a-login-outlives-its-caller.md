@@ -28,8 +28,9 @@ A tailer, 24 nodes, and a standby on one core that 40 connections keep full. The
 | before | never (60 s were watched) | 1,010 | 888 | 22 s |
 | logins outlive callers, and questions keep a connection | 28 s | 209 | 1 | 2.6 s |
 | and the copy lock is tried on that connection | 24 s | 185 | 2 | 1.8 s |
+| with all that follows | 22 s | 153 | 0 | 2.5 s |
 
-The tailer takes 15 s of those, and the repair 7 s. Both are chains of logins and cold queries, each with a fortieth of a core.
+Of the 24 s the tailer took 15, and the repair 7 s. Both are chains of logins and cold queries, each with a fortieth of a core.
 
 Six nodes that also stand by as tailers, behind a relay that passes four logins a second, showed what that setting hid:
 

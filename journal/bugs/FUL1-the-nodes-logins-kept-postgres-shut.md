@@ -6,7 +6,7 @@
 
 **Cause.** Every caller gave up on its login after a fixed time, and dialled again. Postgres forks for each all the same, so nine in ten forks were wasted, and the queue never shrank.
 
-**Fix.** One package makes the logins. Each outlives its caller and serves the next, and questions keep a connection while logins are dear ([3340](../3340-a-login-outlives-its-caller.md)). All clients then had the commit after 24 s.
+**Fix.** One package makes the logins. Each outlives its caller and serves the next, and questions keep a connection while logins are dear ([3340](../3340-a-login-outlives-its-caller.md)). All clients then had the commit after 22 s.
 
 **Tests.** `TestTheNodesOwnLoginsDoNotKeepThemFromABusyNewPrimary`, the seeded `TestManyProcessesLeaveASlowServerTimeForItsLogins`, and the lab's fault `busy-postgres`.
 

@@ -25,3 +25,7 @@ Writes that each wait for an id still replay the queue once for each. Replaying 
 We did not build that. A mutator could then call another service before the write ahead of it had been saved, or for a write that had been saved long ago.
 
 **Now.** The waits are [the same in any backend that keeps order](../../lab/plain/ordered-queue.sh). The test keeps only [what a mutator costs by itself](../2410-trying-the-mutator-runtime.md).
+
+**After the backlog of row writes was fixed** ([3341](../3341-fewer-connections-for-a-busy-postgres.md)) this stays open. On four shared cores, with the client and the backend in one process, a queue of 3,000 took 4.1 and 4.7 ms for each mutator.
+Three round trips with an update and a commit took 0.3 ms there. So 10,000 need over 40 s, and the 30 s allow 3 ms. One client's mutators run one after another, so neither more connections nor larger groups can help.
+The step that [2580](../2580-what-a-mutator-costs.md) leaves, a flat claim, would save about 0.2 ms. We did not profile the rest again.
