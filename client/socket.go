@@ -123,10 +123,11 @@ func (c *Client) communicate(effects core.Effects) {
 		if observer.Sent != nil {
 			observer.Sent(text)
 		}
-		if c.present.send(text, passes(message)); isAwaited(message) {
+		if isAwaited(message) {
 			c.present.uplink.unasked = true
 			c.watchUplink(c.present)
 		}
+		c.present.send(text, passes(message))
 	}
 	if effects.SendSpare != nil {
 		text, _ := protocol.Marshal(effects.SendSpare)

@@ -33,9 +33,10 @@ type uplink struct {
 	spare     float64 // the window beyond leastWindow
 	roundTrip time.Duration
 
-	unasked  bool // a write or a query has been sent since the last ask
-	unheeded int  // looks
-	timer    *time.Timer
+	unasked      bool // a write or a query has been sent since the last ask
+	unaskedBytes int
+	unheeded     int // looks
+	timer        *time.Timer
 }
 
 func isAwaited(m protocol.Message) bool {
@@ -61,9 +62,7 @@ func (c *Client) watchUplink(s *socket) {
 				u.unheeded = 0 // the receipt may be behind a long frame
 			}
 			if len(u.sentAt) == 0 && u.unasked && (u.answered == 0 || c.core.Status().Pending > 0) {
-				ask, _ := protocol.Marshal(&protocol.Ask{})
-				u.sentAt, u.unasked = append(u.sentAt, now), false
-				s.enqueue(frame{data: ask})
+				u.ask(now, s.enqueue)
 			}
 			if u.unheeded >= mostUnheeded {
 				c.core.GiveUp(now, s.number, errUnheard)
@@ -72,6 +71,12 @@ func (c *Client) watchUplink(s *socket) {
 			}
 		})
 	})
+}
+
+func (u *uplink) ask(now time.Time, send func(frame)) {
+	text, _ := protocol.Marshal(&protocol.Ask{})
+	u.sentAt, u.unasked, u.unaskedBytes = append(u.sentAt, now), false, 0
+	send(frame{data: text})
 }
 
 func (u *uplink) stop() {
@@ -113,6 +118,9 @@ func (u *uplink) pump(now time.Time, send func(frame)) {
 		next := u.waiting[0]
 		if !u.begun && (!u.takesParts || len(next) <= wholeBytes) {
 			send(frame{data: next})
+			if u.unaskedBytes += len(next); u.takesParts && u.timer != nil && u.unaskedBytes > wholeBytes {
+				u.ask(now, send) // one question behind a long queue would be late on a slow link
+			}
 		} else if float64(len(u.sentAt)) >= leastWindow+u.spare {
 			return
 		} else {

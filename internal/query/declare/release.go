@@ -89,6 +89,10 @@ func (r Release) Plan(inForce map[string]json.RawMessage, kept []Kept, next map[
 		}
 	}
 	for _, k := range kept {
+		if r.withdrawsHeirOf(k, inForce, kept) && !covering.covers(k.Query) {
+			c.Withdrawn = append(c.Withdrawn, k.Label)
+			continue
+		}
 		decide(k, k.Label, slices.Contains(r.Redate, k.Label))
 	}
 	for _, name := range slices.Sorted(maps.Keys(inForce)) {
@@ -110,6 +114,20 @@ func (r Release) Plan(inForce map[string]json.RawMessage, kept []Kept, next map[
 	return c, nil
 }
 
+// withdrawsHeirOf reports whether a kept declaration is only the former URL of one that is being withdrawn.
+func (r Release) withdrawsHeirOf(k Kept, inForce map[string]json.RawMessage, kept []Kept) bool {
+	return slices.ContainsFunc(r.Withdraw, func(name string) bool {
+		if i := slices.IndexFunc(kept, func(heir Kept) bool { return heir.Label == name }); i >= 0 {
+			return covers(kept[i].Query, k.Query) && covers(k.Query, kept[i].Query)
+		}
+		return inForce[name] != nil && covers(inForce[name], k.Query)
+	})
+}
+
+func covers(wide, narrow json.RawMessage) bool {
+	return newSet(nil, newTexts([]byte(canonical(map[string]json.RawMessage{"": wide})))).covers(narrow)
+}
+
 // takesCallsOf reports whether a declaration, which may be nil, has the instances of a former one under the same params.
 // Callers by HTTP know only those and the name.
 func takesCallsOf(declaration, former json.RawMessage) bool {
@@ -121,8 +139,7 @@ func takesCallsOf(declaration, former json.RawMessage) bool {
 	within := func(some, all []string) bool {
 		return !slices.ContainsFunc(some, func(name string) bool { return !slices.Contains(all, name) })
 	}
-	alone := newSet(nil, newTexts([]byte(canonical(map[string]json.RawMessage{"": declaration}))))
-	return err == nil && within(was.names, is.names) && within(is.required, was.required) && alone.covers(former)
+	return err == nil && within(was.names, is.names) && within(is.required, was.required) && covers(declaration, former)
 }
 
 // Misfit returns why no node can run a kept query on a schema, or nil.

@@ -74,3 +74,15 @@ func TestAKeptQuerysDateChangesOnlyIfItsLabelIsGiven(t *testing.T) {
 		t.Error("a query was kept until a date that has passed")
 	}
 }
+
+func TestAFormerNameIsWithdrawnWithItsQuery(t *testing.T) {
+	now, former, renamed := time.Now(), named("a", `'limit': 1`), named("b", `'limit': 1`)
+	first, _ := Release{}.Plan(former, nil, renamed, now)
+	if c, err := (Release{Withdraw: []string{"b"}}).Plan(renamed, first.Kept, nil, now); err != nil || c.Kept != nil {
+		t.Errorf("after its new name was withdrawn, %v are kept: %v", c.Kept, err)
+	}
+	second, _ := Release{KeepUntil: now.Add(time.Hour)}.Plan(renamed, first.Kept, nil, now)
+	if c, err := (Release{Withdraw: []string{second.Dated[0].Label}}).Plan(nil, second.Kept, nil, now); err != nil || c.Kept != nil {
+		t.Errorf("after its label was withdrawn, %v are kept: %v", c.Kept, err)
+	}
+}

@@ -149,3 +149,17 @@ func TestAMessageInPartsHasTheLimitsOfAnyOther(t *testing.T) {
 		})
 	}
 }
+
+func TestAHaveMayNotLeaveAMessageInPartsBehind(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		hello := resumerOf(1)
+		hello.Parts = true
+		p := r.greet(hello)
+		expect[*protocol.Welcome](p)
+		expect[*protocol.NeedContent](p)
+		p.sendPart([]byte("{"), false)
+		expect[*protocol.Got](p)
+		p.send(&protocol.Have{Content: contentOf("ab")})
+		p.expectError(protocol.BadMessage)
+	})
+}

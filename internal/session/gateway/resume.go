@@ -139,6 +139,8 @@ func (c *arrival) askForContent() (_ protocol.Content, early []message, _ error)
 			return nil, nil, err
 		case err != nil:
 			return nil, nil, protocol.Errorf(protocol.BadMessage, "%.200s", err)
+		case m.Type == "have" && len(c.reader.upload.partial) > 0: // which would stay in memory with no deadline
+			return nil, nil, protocol.Errorf(protocol.BadMessage, "have may not pass a message that is in parts")
 		case m.Type == "have":
 			return m.Content, early, nil
 		case m.Type == "ask":

@@ -65,11 +65,19 @@ test("a client that has only sockets leaves one that loses its messages", async 
 
 test("a client stays on its socket while a slow link or a slow node moves its bytes", async () => {
   const world = await startWorld(`${SQL}; CREATE TABLE held (id int PRIMARY KEY, body text)`, ["note", "held"]);
-  const [up, down, plain] = await Promise.all([
+  const [queue, up, down, plain] = await Promise.all([
+    startMiddlebox(world.rig.addresses[0]!, { way: "up", harm: "slow", after: 20_000 }),
     startMiddlebox(world.rig.addresses[0]!, { way: "up", harm: "slow", after: 4000 }),
     startMiddlebox(world.rig.addresses[0]!, { way: "down", harm: "slow", after: 4000 }),
     startMiddlebox(world.rig.addresses[0]!, undefined),
   ]);
+  async function writeAQueue(): Promise<void> {
+    const client = world.connect({ url: queue.address, fetch });
+    const writes = Array.from({ length: 50 }, (_, n) =>
+      client.insert("note", { id: 9000 + n, body: "x".repeat(8000) }),
+    );
+    await writes.at(-1).outcome;
+  }
   async function writeBehindALock(): Promise<void> {
     const client = world.connect({ url: plain.address, fetch });
     await client.fetch(world.q.held);
@@ -81,8 +89,9 @@ test("a client stays on its socket while a slow link or a slow node moves its by
     useThrough(world, up.address, 1, 80_000, 0),
     useThrough(world, down.address, 2, 80_000, 0),
     writeBehindALock(),
+    writeAQueue(),
   ]);
-  expect([up, down, plain].map(({ sockets, tunnels }) => ({ sockets, tunnels }))).toEqual(
-    Array(3).fill({ sockets: 1, tunnels: 0 }),
+  expect([queue, up, down, plain].map(({ sockets, tunnels }) => ({ sockets, tunnels }))).toEqual(
+    Array(4).fill({ sockets: 1, tunnels: 0 }),
   );
 });

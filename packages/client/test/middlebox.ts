@@ -30,8 +30,13 @@ async function carry(from: Duplex, to: Writable, { harm, after }: Partial<Socket
   const pass = (n: number) => (to.write(held.subarray(0, n)), (free -= n), (held = held.subarray(n)));
   for await (const bytes of from as AsyncIterable<Buffer>) {
     held = Buffer.concat([held, bytes]);
-    while (harm === "slow" && held.length > after! / 20) await sleep(50, pass(after! / 20));
-    if (harm === "slow") await sleep((1000 * held.length) / after!);
+    // It goes by the clock, so that a busy machine does not make it slower still.
+    for (let at = performance.now(); harm === "slow" && held.length > 0;) {
+      await sleep(Math.min(20, (1000 * held.length) / after!));
+      const due = Math.floor(((performance.now() - at) * after!) / 1000);
+      pass(due);
+      at += (1000 * due) / after!;
+    }
     if (free > 0) pass(Math.min(free, held.length));
     if (harm === "cut" && held.length > 0) return void to.end(() => to.destroy());
     if (harm === "blocks") pass(held.length - (held.length % BLOCK));

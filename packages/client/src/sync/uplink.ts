@@ -33,6 +33,7 @@ export function newUplink(takesParts: boolean, owner: Owner, events: Events) {
   let roundTripMs = Infinity;
   /** A message has been sent since the last part. */
   let unasked = false;
+  let unaskedLength = 0;
   let timer: ReturnType<typeof setTimeout> | undefined;
 
   const mustAsk = () => unasked && (answered === 0 || events.awaits());
@@ -52,7 +53,7 @@ export function newUplink(takesParts: boolean, owner: Owner, events: Events) {
 
   /** Sends a frame that the node answers. */
   function sendCounted(frame: string | Uint8Array<ArrayBuffer>): void {
-    unasked = false;
+    [unasked, unaskedLength] = [false, 0];
     if (sentAt.push(performance.now()) === 1) wait();
     owner.send(frame);
   }
@@ -97,14 +98,16 @@ export function newUplink(takesParts: boolean, owner: Owner, events: Events) {
     sendAhead(message: string): void {
       owner.send(message);
       unasked = takesParts;
+      // One question behind a long queue would be late on a slow link.
+      if (takesParts && (unaskedLength += message.length) > WHOLE_LENGTH) ask();
       if (timer === undefined) wait();
     },
 
     /** Sends what the node has asked for. It may then read nothing more until its first patch, so the question goes first. */
     answer(message: string): void {
       if (takesParts) ask();
-      uplink.send(message);
-      unasked = false;
+      if (takesParts && message.length > WHOLE_LENGTH) uplink.send(message);
+      else owner.send(message);
     },
 
     /** The node has had so many parts. It repeats that while it is busy with earlier messages. */

@@ -114,7 +114,8 @@ function compileComputed(
 ): Computed {
   // It takes the place of a column that the app does not know, such as one that a later release has added.
   const isTaken = (names: object | undefined) => Object.hasOwn(names ?? {}, name);
-  checkComputedName(name, isTaken(replica.schema[ast.from]?.columns) || isTaken(ast.related));
+  const isKey = table.layout.key.some((at) => table.layout.columns[at]!.name === name);
+  checkComputedName(name, isKey || isTaken(replica.schema[ast.from]?.columns) || isTaken(ast.related));
   const { root, from, type } = checkFormula(computed, (column) => table.types[table.column(column)]!);
   const given = operandValue(textType, computed.zone ?? null, claims) as string | null;
   const zone = given === null ? null : checkZone(given);
