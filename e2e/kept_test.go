@@ -118,7 +118,7 @@ func TestADevicesBackupCannotRetryAWriteASecondTime(t *testing.T) {
 
 	whileHeld()
 	d.comeBack()
-	d.keeps("hh")
+	d.keeps("mm") // the node has told it of the other copy's tries
 	for i := range 4 {
 		if err := d.retryAt(i % 2); !isHeld(err) {
 			t.Errorf("a second retry ended with %v", err)

@@ -10,6 +10,7 @@ import type { Json } from "../query/schema.ts";
 import type { Verdict } from "../sync/patch.ts";
 import type { Place } from "../sync/place.ts";
 import type { Comparison } from "../sync/compare.ts";
+import type { Tried } from "../sync/messages.ts";
 import type { FileEdit, FileList } from "./files.ts";
 import { withKept, type Failure, type Kept, type KeptList } from "./kept.ts";
 
@@ -27,9 +28,6 @@ export const unrecorded: Failure = {
   code: "storage",
   message: "the device had no room for the outcome",
 };
-
-/** By launch, the first and the last number of each range of origins that Postgres has settled, and does not hold. */
-export type Tried = Readonly<Record<string, readonly (readonly [number, number])[]>>;
 
 export interface GroupState {
   /** How many commits there have been. */

@@ -1,6 +1,5 @@
 /** The text messages that a node sends. */
 import type { Problem } from "../api.ts";
-import type { Tried } from "../storage/storage.ts";
 import type { Place } from "./place.ts";
 
 export interface Welcome {
@@ -54,3 +53,6 @@ export type NodeMessage =
   | ({ type: "place" } & Place)
   | { type: "move"; try?: string; spare?: boolean }
   | ({ type: "error" } & NodeError);
+
+/** By launch, the first and the last number of each range of origins that Postgres has settled, and does not hold. */
+export type Tried = Readonly<Record<string, readonly (readonly [number, number])[]>>;

@@ -1,7 +1,8 @@
 /** A tab's copy of the list of held and rejected writes. It changes in the same step as the pending writes. */
 import { isHeld, type Kept, type KeptList } from "../storage/kept.ts";
 import { own } from "../query/ast.ts";
-import type { GroupState, Tried } from "../storage/storage.ts";
+import type { GroupState } from "../storage/storage.ts";
+import type { Tried } from "../sync/messages.ts";
 import { generationOf } from "../sync/basis.ts";
 import { liveRecord } from "../live.ts";
 import type { WriteBody } from "../write/guess.ts";
