@@ -114,20 +114,3 @@ func TestAResumedSnapshotThatHasLostTheSlotStartsAnEpoch(t *testing.T) {
 	}
 	u.agree(notes, notesOfTeam, 1)
 }
-
-// Only the second node reaches the promoted standby. The old primary keeps its quorum.
-func TestAFormerPrimaryTakesNoWriteOnceItsSuccessorIsHeardInTheLog(t *testing.T) {
-	t.Parallel()
-	old, next := startQuorum(t)
-	w := start(t, app{config: bank.config}, devcluster.Options{Upstream: old.URL("postgres"), LogServers: 1, Nodes: 2})
-	w.until("both standbys are known", func() bool { return w.value(knownStandbys) == "2" })
-	moved := w.Nodes[1]
-	w.must(moved.Stop())
-	w.connect(1, client.Options{Addrs: []string{w.Nodes[0].Addr}}).save(client.Insert("note", note(1002, 1, "before")))
-	w.must(next.Promote(w.ctx()))
-	w.must(next.Exec(w.ctx(), "postgres", "ALTER SYSTEM RESET synchronous_standby_names"))
-	w.must(next.Exec(w.ctx(), "postgres", "SELECT pg_reload_conf()"))
-	moved.Args[1] = next.URL("postgres")
-	w.must(moved.Start())
-	w.until("the old primary stops its writes", func() bool { return w.value(lostSQL) == "t" })
-}

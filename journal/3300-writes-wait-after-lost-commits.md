@@ -22,7 +22,7 @@ The operator may resume before any node has asked. A node may also come back wee
 | A number for the last resume, which the node remembers. | Another number can be a backup's, or a later resume's. |
 | **Postgres lists the epochs that it has left, and a resume marks them all.** | Chosen. A resume ends its epoch, so a backup in which an epoch is marked has all of that epoch. |
 
-A backup from before the witness's epoch began does not list it. Files are restored only across a restart, so a resume in the server's present lifetime covers that case. If Postgres restarts once more before anybody has asked, the command is asked for a second time.
+A backup from before the witness's epoch began does not list it. Files are restored only across a restart, so a resume in the server's present lifetime covers that case. If Postgres restarts once more before anybody has asked about that epoch, the command is asked for a second time. That can be a node that was away through two restores.
 
 ## What counts as lost
 
@@ -38,7 +38,7 @@ So while only heartbeats come, a line's name also has the last change and its li
 
 ## With no witness
 
-If the log and every folder are lost too, a tailer stops writes where Postgres shows a restore: it has restarted without its slot, or its timeline began at a recovery target.
-We first did so for any promotion that was not awaited, which broke the promise that a failover that loses nothing needs nobody.
+If the log is lost too, a tailer stops writes where Postgres shows a restore: it has restarted without its slot, or its timeline began at a recovery target.
+A node's copy of that epoch then settles it, either way. We first did so for any promotion that was not awaited, which broke the promise that a failover that loses nothing needs nobody.
 
 One snapshot of the disks of Postgres and of all nodes leaves no sign but in the clients. A client's word must not stop everybody's writes, so the manual has the operator resume before those nodes start.

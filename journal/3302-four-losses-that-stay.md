@@ -29,10 +29,8 @@ The primary has the standbys A and B, and needs one of them. A falls silent.
 
 The primary and B are in the same state in both. So a process that reaches only those, and other processes that reach only those, cannot tell. To wait for every standby would end the bug, and the quorum with it. `levada standbys --may-promote` already does that.
 
-What such a process can learn is what another has seen. Each batch in the log names its timeline. So a tailer that hears a later one than its own now notes that commit as lost on its own primary ([3300](3300-writes-wait-after-lost-commits.md)), which stops every write there, also a backend's.
-`TestAFormerPrimaryTakesNoWriteOnceItsSuccessorIsHeardInTheLog` shows that. It ends the split, and cannot save the writes from before.
-
-We did not have a node spread the word as soon as it has merely connected to a later timeline. A standby that was split off for a test looks the same, and one wrong URL would then stop production.
+What such a process can learn is what another has seen, since each batch in the log names its timeline. We built that: a tailer that heard a later timeline stopped all writes on its own primary, within a second of the other's first batch.
+An independent tester then gave one node the URL of a standby that had been split off for a test. That looks the same, so production stopped until `levada resume`. We took it out again. It could not have saved the writes from before the first batch either.
 
 ## MS1: one snapshot of memory has Postgres and the tailer
 

@@ -10,7 +10,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/nats-io/nats.go"
 
-	"github.com/levada-sync/levada/internal/pg/epochs"
 	"github.com/levada-sync/levada/internal/pg/seal"
 )
 
@@ -69,7 +68,6 @@ type tailerStatus struct {
 	version uint64 // the latest of that epoch that is known to have been published
 
 	delivery seal.Delivery // the latest such commit whose line is known
-	furthest seal.Delivery // one of the latest timeline that has been heard of, in any epoch
 
 	second time.Time // when a second tailer last sent anything
 	first  struct {
@@ -85,9 +83,6 @@ type tailerStatus struct {
 func (h *tailerMonitor) hear(b *live) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if b.line != h.furthest.Line && epochs.TimelineOf(b.line) >= epochs.TimelineOf(h.furthest.Line) {
-		h.furthest = seal.Delivery{Epoch: b.epoch, Line: b.line, Version: b.last}
-	}
 	if h.current != "" && b.epoch != h.current {
 		return
 	}

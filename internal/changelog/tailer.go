@@ -259,9 +259,6 @@ func (t *tailer) readAsFirst(ctx context.Context) error {
 			return err
 		}
 	}
-	watching, stopWatching := context.WithCancel(ctx)
-	defer stopWatching()
-	go t.watchForSuccessor(watching, uint64(tail.Status().Epoch.NowTimeline))
 	t.worked, t.owned = true, true
 	t.owning.Store(true)
 	defer t.owning.Store(false)

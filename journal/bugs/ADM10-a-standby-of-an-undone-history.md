@@ -8,6 +8,8 @@
 
 **Fix.** After a restore, and whenever it is past the end, a standby counts as away until its replay position has moved. A synchronous one is then awaited by position too, since Postgres takes its word. To check only for a position past the end was not enough: once the primary has passed it, the standby still flushes new WAL each time that it reconnects.
 
+**What failed.** We first doubted every replica that came after a restore. A tester's new delayed replica then stopped sync for its whole delay.
+
 **Tests.** `TestAStandbyOfAnUndoneHistoryVouchesForNoWrite`.
 
 **Cost.** After a restore or a promotion, a standby needs two looks before it counts, and one whose replay is paused holds up commits. A role without `pg_monitor` sees no replay, and so notices only a position past the end.

@@ -382,7 +382,6 @@ func TestWordsThatARestoreMayHaveLostAreAskedForBesideSynchronousStandbys(t *tes
 }
 
 func TestAfterARestoreAStandbyCountsOnlyOnceItsReplayHasMoved(t *testing.T) {
-	t.Parallel()
 	p := newPrimary(t, false)
 	p.exec(makeSpare)
 	p.say(MayPromote, "spare")
@@ -396,6 +395,11 @@ func TestAfterARestoreAStandbyCountsOnlyOnceItsReplayHasMoved(t *testing.T) {
 	}
 	if position := p.advance(standby); p.want("spare 1/1").Flushed() < position {
 		t.Error("a standby that replays is not")
+	}
+	p.exec("select pg_create_physical_replication_slot('later', true)")
+	p.say(MayPromote, "later")
+	if p.standby("delayed", "later"); p.want("later 1/1 spare 1/1").Flushed() == 0 {
+		t.Error("a standby that was made after the restore is in doubt")
 	}
 }
 

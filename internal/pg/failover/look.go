@@ -130,7 +130,11 @@ func (l *look) sightings() map[ID]sighting {
 	}
 	recorded := l.recorded()
 	for id, now := range seen {
-		now.ProvenAfter, now.Replayed = l.prove(recorded[id], senders[id])
+		was, known := recorded[id]
+		if !known { // it has come since the restore, and its replay may stand still for a delay
+			was.ProvenAfter = l.Restore
+		}
+		now.ProvenAfter, now.Replayed = l.prove(was, senders[id])
 		seen[id] = now
 	}
 	return seen

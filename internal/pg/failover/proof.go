@@ -8,8 +8,8 @@ import (
 )
 
 // A standby that runs on while its primary's files are put back has WAL that the primary never wrote, on the same timeline.
-// Postgres lets it connect, and it reports positions as any other does. But its replay never moves again. So after a
-// restore, and whenever a standby is past the end of the WAL, it counts only once its replay has been seen to move.
+// Postgres lets it connect, and it reports positions as any other does. But its replay never moves again. So a standby
+// from before a restore, or one that is past the end of the WAL, counts only once its replay has been seen to move.
 
 // ahead is the sighting.ProvenAfter of a standby that has been seen past the end of the WAL. No restore has that name.
 const ahead = "ahead"

@@ -13,15 +13,17 @@ import (
 
 // A restore takes back what the operator has said of former queries. The nodes' folders have the latest list.
 
-// AppliedAt returns when the stored configuration last changed, as in schema.Configuration, or 0 if there is none.
-func AppliedAt(ctx context.Context, conn *pgx.Conn) (at int64, err error) {
-	err = conn.QueryRow(ctx, "select coalesce((select (note->>'appliedAt')::int8 from levada.synced where name = $1), 0)",
-		row.Ledger().Name).Scan(&at)
-	return at, err
+// KeptSince returns the earliest time of a list that a node may put back: when the stored configuration last changed, as in
+// schema.Configuration. If the last DoubtKept still waits for a node, it is that one's time.
+func KeptSince(ctx context.Context, conn *pgx.Conn) (at int64, waits bool, err error) {
+	err = conn.QueryRow(ctx, `select coalesce(since, (select (note->>'appliedAt')::int8 from levada.synced where name = $1), 0), since is not null
+		from (select (select since from levada.kept_in_doubt, levada.applied where at = resumed and not heard)) waiting`,
+		row.Ledger().Name).Scan(&at, &waits)
+	return at, waits, err
 }
 
 // DoubtKept follows StoreTables in its transaction, if that has withdrawn the kept queries of a backup. It takes the
-// backup's AppliedAt, and lets RecallKept put back a list that is no older.
+// backup's KeptSince, and lets RecallKept put back a list that is no older.
 func DoubtKept(ctx context.Context, conn *pgx.Conn, since int64) error {
 	_, err := conn.Exec(ctx, `insert into levada.kept_in_doubt (since, resumed) select $1, at from levada.applied
 		on conflict (one) do update set since = excluded.since, resumed = excluded.resumed, heard = false`, since)

@@ -30,7 +30,7 @@ func (r Ending) hearNodes(ctx context.Context, conn *pgx.Conn, ids idskip.Plan, 
 		if _, err := ids.Skip(ctx, conn); err != nil {
 			return err
 		}
-		err = pgx.BeginFunc(ctx, conn, func(pgx.Tx) error {
+		err = commit(ctx, conn, func() error {
 			if _, err := conn.Exec(ctx, seal.EndEpochSQL); err != nil {
 				return err
 			}

@@ -106,7 +106,7 @@ func (r Ending) End(ctx context.Context, db *pg.DB) (done Outcome, err error) {
 		}
 		var renewed Outcome
 		if err == nil {
-			err = pgx.BeginFunc(ctx, conn, func(pgx.Tx) error { return r.renew(ctx, db, conn, &renewed) })
+			err = commit(ctx, conn, func() error { return r.renew(ctx, db, conn, &renewed) })
 		}
 		if err != nil {
 			return err
@@ -120,6 +120,15 @@ func (r Ending) End(ctx context.Context, db *pg.DB) (done Outcome, err error) {
 		return awaitOperation(ctx, db, conn, r.StandbyPatience)
 	})
 	return done, err
+}
+
+// commit runs a transaction again if Postgres ends it to break a deadlock, as with a tailer that is beginning an epoch.
+func commit(ctx context.Context, conn *pgx.Conn, work func() error) error {
+	for {
+		if err := pgx.BeginFunc(ctx, conn, func(pgx.Tx) error { return work() }); pg.SQLState(err) != pg.DeadlockDetected {
+			return err
+		}
+	}
 }
 
 func awaitOperation(ctx context.Context, db *pg.DB, conn *pgx.Conn, patience time.Duration) error {
@@ -263,12 +272,12 @@ func (r Ending) apply(ctx context.Context, db *pg.DB, conn *pgx.Conn, wentBack b
 		release = install.Unattended(wentBack || r.Reset)
 		release.Withdraw = r.Release.Withdraw
 	}
-	since, err := install.AppliedAt(ctx, conn)
+	since, waits, err := install.KeptSince(ctx, conn)
 	if err != nil {
 		return install.Applied{}, err
 	}
 	applied, err := install.StoreTables(ctx, conn, db.Wanted, release, r.Reassign)
-	if err == nil && wentBack && unsaid && release.Withdraw == nil {
+	if err == nil && (wentBack || waits) && unsaid && release.Withdraw == nil {
 		err = install.DoubtKept(ctx, conn, since)
 	}
 	return applied, err

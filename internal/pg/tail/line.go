@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/seal"
 )
 
 const (
@@ -47,12 +48,23 @@ func isYoung(monotonic, wall time.Duration) bool {
 // quiet follows a Tail's last change of rows. A device that connects later has a later version, and yet has seen nothing
 // more. So while only heartbeats come, the name that a line goes by also has that change: see levada.has_changes.
 type quiet struct {
-	change string // as it follows a line's name. Before the first change it is the first commit, since the Tail knows no earlier.
+	change string // as it follows a line's name. Before the first change it is the first commit, or see goOn.
 	fences int    // since then
 }
 
 // quietFences spares a busy app's sockets two messages for each heartbeat, since they are told each name.
 const quietFences = 2
+
+// goOn takes over the last change of an earlier Tail, which has delivered a commit that this one does not start after.
+func (q *quiet) goOn(earlier seal.Delivery, generation string, timeline int32) {
+	switch own, ok := strings.CutPrefix(earlier.Line, fmt.Sprintf("%s.%d.", generation, timeline)); {
+	case !ok:
+	case strings.Contains(own, "."):
+		q.change, q.fences = own[strings.Index(own, "."):], quietFences
+	default:
+		q.change, q.fences = fmt.Sprintf(".%s.%x", own, earlier.Version), quietFences
+	}
+}
 
 // pass takes the commits that one fence has let pass.
 func (q *quiet) pass(l line, commits []decodedCommit) {

@@ -153,6 +153,9 @@ func (t *Tail) begin(ctx context.Context) *Tail {
 	t.queue, t.done = make(chan row.Transaction, maxQueued), make(chan struct{})
 	t.room = semaphore.NewWeighted(queuedBytes())
 	t.confirmed.Store(t.start)
+	if last, f := t.options.Delivered, t.guard.fence; last.Epoch == t.epoch.ID && t.start <= last.Version && last.Version <= t.epoch.WALEnd {
+		f.quiet.goOn(last, f.generation, t.epoch.NowTimeline)
+	}
 	if t.source.furthest.Load() > t.epoch.WALEnd { // it is of a history that Postgres has lost
 		t.source.furthest.Store(0)
 	}

@@ -131,10 +131,10 @@ func (m Margins) Plan(ctx context.Context, conn *pgx.Conn, synced []uint32) (Pla
 // Skip moves each sequence on, from where it is or from where an earlier skip left it, whichever is further. It fails if
 // Postgres refuses that for one that a key may come from. The connection must be in no transaction.
 func (p Plan) Skip(ctx context.Context, conn *pgx.Conn) (r Report, _ error) {
-	var earlier map[string]int64
+	var earlier, undone map[string]int64
 	var known int
-	err := conn.QueryRow(ctx, "select reached, coalesce(jsonb_array_length(ids), 0) from (select) one left join levada.skips on true").
-		Scan(&earlier, &known)
+	err := conn.QueryRow(ctx, "select reached, undone, coalesce(jsonb_array_length(ids), 0) from (select) one left join levada.skips on true").
+		Scan(&earlier, &undone, &known)
 	if err != nil {
 		return r, err
 	}
@@ -143,7 +143,11 @@ func (p Plan) Skip(ctx context.Context, conn *pgx.Conn) (r Report, _ error) {
 		e := Exception{Sequence: s.Name, Why: s.Obstacle}
 		if e.Why == "" {
 			var err error
-			e.Skipped, err = s.skip(ctx, conn, earlier, reached)
+			from := earlier
+			if s.named { // a larger value may do harm, and the app may have restarted it on purpose
+				from = undone
+			}
+			e.Skipped, err = s.skip(ctx, conn, from, reached)
 			if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && !conn.IsClosed() && !s.Keyed && !s.named {
 				e.Skipped, e.Why = 0, "Postgres says: "+refusal.Message // as when a job has locked it
 			} else if err != nil {
@@ -176,7 +180,8 @@ const measureSQL = `select behind, greatest(0, least($1::bigint, div(furthest - 
 		cast(case when last_value < $4 then least($2::bigint, $4) else $2 end as numeric) furthest,
 		cast(case when $5::bigint < furthest * sign(step) then greatest(0, div($5 * sign(step) - last_value, step)) else 0 end as numeric) behind`
 
-// skip returns the margin that it could give the sequence. Both maps are as levada.skips.reached, and it adds to the second.
+// skip returns the margin that it could give the sequence, or for a named one the whole distance.
+// Both maps are as levada.skips.reached, and it adds to the second.
 func (s sequence) skip(ctx context.Context, conn *pgx.Conn, earlier, reached map[string]int64) (margin int64, err error) {
 	var from *int64
 	if value, ok := earlier[s.Name]; ok {
@@ -206,6 +211,9 @@ func (s sequence) skip(ctx context.Context, conn *pgx.Conn, earlier, reached map
 	})
 	if err == nil {
 		reached[s.Name] = end
+	}
+	if s.named {
+		margin += behind
 	}
 	return margin, err
 }

@@ -17,10 +17,9 @@ func connect(t *testing.T, url string) *pgx.Conn {
 	conn := pgtest.Connect(t, url)
 	exec(t, conn, `set search_path = pg_catalog; create schema if not exists levada; grant usage on schema levada to public;
 		create or replace function levada.legible(text) returns boolean return true;
-		create table if not exists levada.skips (reached jsonb default '{}', ids jsonb, moved bool, heard bool, counted int);
-		grant all on levada.skips to public; insert into levada.skips select where not exists (table levada.skips);
-		create or replace function levada.add_skips(jsonb, jsonb) returns void
-			begin atomic update levada.skips set reached = reached || $2; end`)
+		create table if not exists levada.skips (one bool primary key default true, ids jsonb, reached jsonb, undone jsonb,
+			moved bool, heard bool, counted int);
+		grant all on levada.skips to public`)
 	return conn
 }
 
@@ -203,5 +202,19 @@ func TestASequenceThatHasGoneBackIsMovedFromTheLastSkip(t *testing.T) {
 				t.Errorf("the next id is not %s", next)
 			}
 		})
+	}
+}
+
+func TestANamedSequenceThatTheAppHasRestartedMovesOnlyByItsMargin(t *testing.T) {
+	t.Parallel()
+	conn := connect(t, pgtest.Database(t, "create sequence s start 9000; create table t (id text primary key default nextval('s'))"))
+	for range 2 {
+		if _, err := skipFor(t, conn, Margins{Named: map[string]int64{"s": 5}}, "t"); err != nil {
+			t.Fatal(err)
+		}
+		if next := insert(t, conn); next != "9005" && next != "6" {
+			t.Errorf("the next id is %s", next)
+		}
+		exec(t, conn, "alter sequence public.s restart 1")
 	}
 }

@@ -15,7 +15,9 @@ func record(ctx context.Context, conn *pgx.Conn, reached map[string]int64, known
 	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 		var err error
 		if len(reached) > 0 {
-			_, err = tx.Exec(ctx, "select levada.add_skips(jsonb_build_array(gen_random_uuid()), $1)", reached)
+			_, err = tx.Exec(ctx, `insert into levada.skips as s (ids, reached) values (jsonb_build_array(gen_random_uuid()), $1)
+				on conflict (one) do update set ids = s.ids || excluded.ids, reached = s.reached || $1,
+					undone = case jsonb_array_length(s.ids) when $2 then '{}' else s.undone end`, reached, known)
 		}
 		if err == nil {
 			_, err = tx.Exec(ctx, "update levada.skips set moved = $1, heard = false, counted = $2", len(reached) > 0, known+1)

@@ -13,15 +13,17 @@ create table if not exists levada.past (epoch text primary key, resumed boolean 
 create or replace function levada.note_loss(of_epoch text, line text, version bigint, lifetime bigint) returns void
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
-  if line not like '%.%.%' or levada.has(line, version) or levada.has_changes(line) or not levada.in_place()
-    or exists (select from levada.past where epoch = of_epoch and resumed)
-  then
+  if line not like '%.%.%' or not levada.in_place() or exists (select from levada.past where epoch = of_epoch and resumed) then
+    return;
+  elsif levada.has(line, version) or levada.has_changes(line) then
+    update levada.seal set lost = false, suspected = null where suspected = of_epoch;
     return;
   end if;
   perform from levada.seal for no key update; -- a levada resume that is under way ends first
   insert into levada.past select of_epoch, resumed_in = lifetime and not exists (select from levada.epoch where id = of_epoch)
   from levada.seal on conflict do nothing;
-  update levada.seal set lost = true where not lost and exists (select from levada.past where epoch = of_epoch and not resumed);
+  update levada.seal set lost = true, suspected = null
+  where (not lost or suspected is not null) and exists (select from levada.past where epoch = of_epoch and not resumed);
 end $$;
 
 -- What levada resume has done to the app's sequences. A restore takes this row back with them, so each node keeps a copy.
@@ -29,6 +31,7 @@ create table if not exists levada.skips (
   one     boolean primary key default true check (one),
   ids     jsonb not null default '[]',    -- a random name for each skip
   reached jsonb not null default '{}',    -- by sequence: the furthest that any skip has left it, negated if it descends
+  undone  jsonb not null default '{}',    -- the same, for the skips that a restore has undone and no later one has made good
   moved   boolean not null default false, -- the last levada resume has moved a sequence
   counted int not null default 0,         -- how many of the skips it knew, with its own
   heard   boolean not null default false  -- since then, a node that had known this database has given its copy
@@ -39,7 +42,9 @@ language sql set search_path = pg_catalog, pg_temp as $$
   insert into levada.skips default values on conflict do nothing;
   update levada.skips set ids = (select coalesce(jsonb_agg(distinct id), '[]') from jsonb_array_elements(ids || more_ids) id),
     reached = (select coalesce(jsonb_object_agg(key, most), '{}') from (select key, max(value::numeric) most
-      from (select * from jsonb_each(reached) union all select * from jsonb_each(further)) both_sides group by key) merged);
+      from (select * from jsonb_each(reached) union all select * from jsonb_each(further)) both_sides group by key) merged),
+    undone = undone || (select coalesce(jsonb_object_agg(key, greatest(value, undone->key)), '{}') from jsonb_each(further)
+      where value is distinct from reached->key);
 $$;
 
 -- Takes a node's copy, or null if it has none, and returns the next. If the last levada resume did not know one of those skips, it
@@ -49,7 +54,7 @@ language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
   if not coalesce((select ids from levada.skips), '[]') @> (known->'ids') then
     perform from levada.seal for no key update;
-    update levada.seal set lost = true from levada.skips where moved and not ids @> (known->'ids');
+    update levada.seal set lost = true, suspected = null from levada.skips where moved and not ids @> (known->'ids');
     perform levada.add_skips(known->'ids', known->'reached');
   end if;
   if known is not null and exists (select from levada.skips where moved and not heard) then -- or it writes nothing
