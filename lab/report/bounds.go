@@ -49,15 +49,31 @@ var (
 	kbPerClient = figure{"node memory for each client, KB",
 		func(r *Report) (float64, bool) { return round(float64(r.BytesPerClient) / 1000), r.BusyCores > 0 }}
 
-	recoveryOfAll  = faultFigure("recovery, s", func(r *Report) float64 { return r.Recovery.Seconds })
+	recoveryOfAll  = faultFigure("recovery, s", func(r *Report) float64 { return r.Failure.longestRecovery() })
 	recoveryOfMost = faultFigure("recovery of 99%, s", func(r *Report) float64 { return r.Recovery.P99Seconds })
-	dropped        = faultFigure("clients that lost their node", func(r *Report) float64 { return float64(r.Recovery.Clients) })
+	dropped        = faultFigure("clients that lost their node", func(r *Report) float64 { return r.Failure.dropped() })
 	othersP99      = faultFigure("commit to the other clients meanwhile, p99 ms",
 		func(r *Report) float64 { return r.Failure.OthersCommitMS.P99 })
 	longestMeanwhile = faultFigure("longest wait meanwhile, ms", func(r *Report) float64 {
 		return max(r.Failure.CommitMS.Max, r.Failure.OpenMS.Max, r.Failure.SettleMS.Max, r.Failure.FirstLoadMS.Max)
 	})
 )
+
+// longestRecovery and dropped count the clients of every node, since a fault may cost those of a healthy one their
+// sockets too.
+func (f *Failure) longestRecovery() (seconds float64) {
+	for _, w := range f.Windows {
+		seconds = max(seconds, round(w.RecoveredS-w.FromS))
+	}
+	return seconds
+}
+
+func (f *Failure) dropped() (clients float64) {
+	for _, w := range f.Windows {
+		clients += float64(w.Clients)
+	}
+	return clients
+}
 
 // ceiling is the most that a figure may be, and the better figure that the project aims for.
 type ceiling struct {

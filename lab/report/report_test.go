@@ -132,6 +132,16 @@ func TestARecoveryCountsOnlyTheClientsOfItsFault(t *testing.T) {
 	}
 }
 
+func TestTheBoundsOfAFaultCountTheClientsOfOtherNodes(t *testing.T) {
+	seen := steady(1000)
+	seen.Plan.Bounds = "failover"
+	seen.Faults = []part.Fault{{Name: "death", From: 120e6, To: 120e6, Nodes: []string{"a"}}}
+	seen.Tally.Outages = []measure.Outage{{Lost: 122e6, Back: 155e6, Left: "b:1"}}
+	if got := judge(seen, clean).Bounds; got[0].Value != 35 || got[1].Value != 1 || got[0].Holds || got[1].Holds {
+		t.Errorf("the bounds are %+v", got)
+	}
+}
+
 func TestStallWithoutOutages(t *testing.T) {
 	seen := steady(1000)
 	seen.Faults = []part.Fault{{Name: "kill tailer", From: 120e6, To: 120e6}}
