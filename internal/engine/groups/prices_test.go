@@ -140,6 +140,9 @@ func TestALongListOfValuesCostsARowLittleMoreThanARange(t *testing.T) {
 		id := d.open(`{"from": "task", "aggregate": ["count"],
 			"where": {"and": [["project", `+test+`], ["rank", `+test+`]]}}`, 0)
 		took := n.runUntil(d.answered(id))
+		if d.complete() != 1 {
+			t.Fatalf("the query is %+v", d.states[id])
+		}
 		return took, uint32(d.rows())
 	}
 	var values []string

@@ -162,6 +162,29 @@ func TestAnAddressThatHangsIsFoundToLeadElsewhere(t *testing.T) {
 	}
 }
 
+// Sixteen callers want a connection all the time, for a minute.
+func TestWaitingCallersDoNotFloodPostgresWithLogins(t *testing.T) {
+	for m, most := range map[mood]int64{hung: 42, refusing: 480} {
+		inBubble(t, func(t *testing.T) {
+			s := newServer(m, 10*time.Millisecond)
+			l, kind := newProcess(), kindAt(t, s)
+			var callers sync.WaitGroup
+			for range 16 {
+				callers.Go(func() {
+					for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+						if ask(l, kind, 3*time.Second) == nil {
+							t.Errorf("in mood %d, it let a caller in", m)
+						}
+					}
+				})
+			}
+			if callers.Wait(); s.logins.Load() > most {
+				t.Errorf("in mood %d, it got %d logins", m, s.logins.Load())
+			}
+		})
+	}
+}
+
 func TestALoginOutlivesItsCallerAndServesTheNext(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		s := newServer(well, 2*time.Second)

@@ -30,5 +30,5 @@ test("a held write is marked as maybe saved once an undone restore has brought i
   await rig.caughtUp();
   const client = await run(WebSocket, (client) => client.catchUp());
   expect(await names()).toEqual(["lost", "rent"]);
-  expect(listOf(client), "a saved write is said not to be").not.toContain("rent held");
+  expect(listOf(client), "a saved write is said not to be").toEqual(["rent held?"]);
 });
