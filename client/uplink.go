@@ -10,8 +10,7 @@ import (
 const (
 	// A message of over wholeBytes goes in parts of partBytes.
 	wholeBytes, partBytes = 16 << 10, 8 << 10
-	// leastWindow parts may always be unanswered, and more while they wait in the link for less than longestQueued.
-	leastWindow   = 2
+	// One part may always be unanswered, and more while they wait in the link for less than longestQueued.
 	longestQueued = 250 * time.Millisecond
 
 	// An uplink that is in use is looked at this often. It is given up after so many looks that find no sign of a receipt.
@@ -26,11 +25,12 @@ var errUnheard = errors.New("the node does not get the client's messages")
 type uplink struct {
 	takesParts bool // the node does
 
-	waiting   [][]byte
-	begun     bool        // the first of them is the rest of a long message
-	sentAt    []time.Time // of each unanswered part
-	answered  uint64
-	spare     float64 // the window beyond leastWindow
+	waiting  [][]byte
+	begun    bool        // the first of them is the rest of a long message
+	sentAt   []time.Time // of each unanswered part
+	answered uint64
+	spare    float64 // the window beyond one part
+	// roundTrip is the least since a part last had the link to itself, or 0. A round trip can rise for good.
 	roundTrip time.Duration
 
 	unasked      bool // a write or a query has been sent since the last ask
@@ -101,7 +101,7 @@ func (u *uplink) got(now time.Time, parts uint64) {
 	u.unheeded = 0
 	for ; u.answered < parts && len(u.sentAt) > 0; u.answered, u.sentAt = u.answered+1, u.sentAt[1:] {
 		took := now.Sub(u.sentAt[0])
-		if u.answered == 0 || took < u.roundTrip {
+		if u.roundTrip == 0 || took < u.roundTrip {
 			u.roundTrip = took
 		}
 		if took > u.roundTrip+longestQueued {
@@ -109,6 +109,9 @@ func (u *uplink) got(now time.Time, parts uint64) {
 		} else if u.begun {
 			u.spare++
 		}
+	}
+	if len(u.sentAt) == 0 {
+		u.roundTrip = 0
 	}
 }
 
@@ -121,7 +124,7 @@ func (u *uplink) pump(now time.Time, send func(frame)) {
 			if u.unaskedBytes += len(next); u.takesParts && u.timer != nil && u.unaskedBytes > wholeBytes {
 				u.ask(now, send) // one question behind a long queue would be late on a slow link
 			}
-		} else if float64(len(u.sentAt)) >= leastWindow+u.spare {
+		} else if float64(len(u.sentAt)) >= 1+u.spare {
 			return
 		} else {
 			n := min(len(next), partBytes)

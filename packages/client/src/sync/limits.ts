@@ -38,8 +38,8 @@ export const MAX_OFFER_LENGTH = 7500;
 // A message of over so many characters goes in parts of so many bytes.
 export const WHOLE_LENGTH = 16_384;
 export const PART_BYTES = 8192;
-// So many parts may always be unanswered, and more while they wait in the link for less than QUEUED_MS.
-export const LEAST_WINDOW = 2;
+// So many parts may be unanswered at first. That rises while they wait in the link for less than QUEUED_MS, and else falls.
+export const FIRST_WINDOW = 4;
 export const QUEUED_MS = 250;
 // A part may be unanswered for so many times as long as a node may be silent.
 export const DEAF_PATIENCES = 2;

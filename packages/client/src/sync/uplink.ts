@@ -4,7 +4,7 @@
  * A long message goes in parts, of which only a short time's worth are unanswered, so a fresh token never waits long behind
  * it. The node confirms each part, and each `ask`, which shows that the messages before it have come.
  */
-import { DEAF_PATIENCES, LEAST_WINDOW, PART_BYTES, QUEUED_MS, WHOLE_LENGTH } from "./limits.ts";
+import { DEAF_PATIENCES, FIRST_WINDOW, PART_BYTES, QUEUED_MS, WHOLE_LENGTH } from "./limits.ts";
 import { LAST_PART, OF_TEXT, PART, joined } from "./wire.ts";
 
 interface Owner {
@@ -29,7 +29,8 @@ export function newUplink(takesParts: boolean, owner: Owner, events: Events) {
   /** When each unanswered part was sent. */
   const sentAt: number[] = [];
   let answered = 0;
-  let window = 2 * LEAST_WINDOW;
+  let window = FIRST_WINDOW;
+  /** The least since a part last had the link to itself, since a round trip can rise for good. */
   let roundTripMs = Infinity;
   /** A message has been sent since the last part. */
   let unasked = false;
@@ -54,7 +55,10 @@ export function newUplink(takesParts: boolean, owner: Owner, events: Events) {
   /** Sends a frame that the node answers. */
   function sendCounted(frame: string | Uint8Array<ArrayBuffer>): void {
     [unasked, unaskedLength] = [false, 0];
-    if (sentAt.push(performance.now()) === 1) wait();
+    if (sentAt.push(performance.now()) === 1) {
+      roundTripMs = Infinity;
+      wait();
+    }
     owner.send(frame);
   }
 
@@ -115,7 +119,7 @@ export function newUplink(takesParts: boolean, owner: Owner, events: Events) {
       for (; answered < parts && sentAt.length > 0; answered++) {
         const ms = performance.now() - sentAt.shift()!;
         roundTripMs = Math.min(roundTripMs, ms);
-        if (ms > roundTripMs + QUEUED_MS) window = Math.max(window - 0.5, LEAST_WINDOW);
+        if (ms > roundTripMs + QUEUED_MS) window = Math.max(window - 0.5, 1);
         else if (uplink.midway) window++;
       }
       uplink.excuse();
