@@ -1012,26 +1012,27 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3100](3100-when-a-name-passes-on-ask.md) When a name passes on, ask the operator
 - [3120](3120-a-condition-names-what-it-was-made-on.md) A condition names what it was made on
 - [3140](3140-one-queue-in-one-order.md) One queue, in one order
+- [3141](3141-two-things-that-a-device-cannot-tell.md) Two things that a device cannot tell yet
 - [3160](3160-an-app-says-what-it-knows.md) An app says what it knows
 - [3161](3161-a-twin-for-the-queue.md) A twin for the queue
 - [3180](3180-what-a-request-may-take.md) What a request may take
 - [3181](3181-where-a-page-ends.md) Where a page ends
 - [3182](3182-a-write-is-its-key.md) A write by HTTP is its key
-- [3220](3220-a-foreign-key-proves-nothing.md) A foreign key proves nothing about a new row
 - [3200](3200-only-the-app-rejects-a-mutator.md) Only the app rejects a mutator
 - [3201](3201-which-columns-an-orm-uses.md) Which columns an ORM uses
 - [3202](3202-the-last-look-and-the-commit.md) The last look and the commit
+- [3220](3220-a-foreign-key-proves-nothing.md) A foreign key proves nothing about a new row
+- [3300](3300-writes-wait-after-lost-commits.md) Writes wait after lost commits
+- [3301](3301-resume-asks-what-it-cannot-know.md) Resume asks what it cannot know
+- [3302](3302-four-losses-that-stay.md) Four losses that stay
 - [3320](3320-what-lay-beneath-a-condition.md) What lay beneath a condition
-- [3141](3141-two-things-that-a-device-cannot-tell.md) Two things that a device cannot tell yet
+- [3340](3340-a-login-outlives-its-caller.md) A login outlives its caller
+- [3341](3341-fewer-connections-for-a-busy-postgres.md) Fewer connections for a busy Postgres
+- [3342](3342-ten-times-the-load.md) Ten times the load, on each retry and queue
 - [3360](3360-a-slow-node-keeps-its-clients.md) A slow node keeps its clients
 - [3361](3361-a-door-before-the-handshake.md) A door before the handshake
 - [3362](3362-one-sign-of-being-short-of-time.md) One sign of being short of time
 - [3380](3380-one-index-for-all-time-zones.md) One index for all time zones
 - [3381](3381-a-slice-ends-by-the-clock.md) A slice ends by the clock
 - [3400](3400-a-transport-is-judged-by-its-messages.md) A transport is judged by its messages
-- [3300](3300-writes-wait-after-lost-commits.md) Writes wait after lost commits
-- [3301](3301-resume-asks-what-it-cannot-know.md) Resume asks what it cannot know
-- [3340](3340-a-login-outlives-its-caller.md) A login outlives its caller
-- [3341](3341-fewer-connections-for-a-busy-postgres.md) Fewer connections for a busy Postgres
-- [3342](3342-ten-times-the-load.md) Ten times the load, on each retry and queue
-- [3302](3302-four-losses-that-stay.md) Four losses that stay
+- [3420](3420-a-record-against-every-promise.md) A record against every promise
