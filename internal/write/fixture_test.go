@@ -98,6 +98,11 @@ type fixture struct {
 
 func newFixture(t *testing.T, ddl ...string) *fixture {
 	t.Parallel()
+	return newLoneFixture(t, ddl...)
+}
+
+// newLoneFixture is for a test beside which no other may run.
+func newLoneFixture(t *testing.T, ddl ...string) *fixture {
 	url := pgtest.Database(t, append([]string{testDDL}, ddl...)...)
 	for range 2 {
 		if err := Install(t.Context(), url); err != nil {
