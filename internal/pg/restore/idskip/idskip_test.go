@@ -208,12 +208,12 @@ func TestASequenceThatHasGoneBackIsMovedFromTheLastSkip(t *testing.T) {
 func TestANamedSequenceThatTheAppHasRestartedMovesOnlyByItsMargin(t *testing.T) {
 	t.Parallel()
 	conn := connect(t, pgtest.Database(t, "create sequence s start 9000; create table t (id text primary key default nextval('s'))"))
-	for range 2 {
+	for _, want := range []string{"9005", "6"} {
 		if _, err := skipFor(t, conn, Margins{Named: map[string]int64{"s": 5}}, "t"); err != nil {
 			t.Fatal(err)
 		}
-		if next := insert(t, conn); next != "9005" && next != "6" {
-			t.Errorf("the next id is %s", next)
+		if next := insert(t, conn); next != want {
+			t.Errorf("the next id is %s, want %s", next, want)
 		}
 		exec(t, conn, "alter sequence public.s restart 1")
 	}
