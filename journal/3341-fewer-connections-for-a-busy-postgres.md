@@ -9,7 +9,7 @@ A cold connection costs Postgres about 40 ms, and a lone write 4 to 6 ms, agains
 
 - **The width.** A node runs two attempts at once, and one more for each that waits for a lock or is unusually old. While attempts wait, its watchdog counts the processes that compute for the writes of all nodes.
   It adds one below half of `max_worker_processes`, and takes one away above all of it, counting that as at least 8.
-- **One line, by age.** A batch keeps its place through a group's failure, its rejection, and an outage. This replaced the backlog's window, its limit on lone writes, and its pacing by the log's lag.
+- **One line, by age.** A batch keeps its place through a group's failure, its rejection, and an outage. It loses it after its own wait for a lock ([RWC9](bugs/RWC9-a-locked-row-was-waited-for-twice.md)). This replaced the backlog's window, its limit on lone writes, and its pacing by the log's lag.
 - **A group runs again,** up to four times, without the member at which it has failed. A second overrun doubles the deadline for all groups. A group also gets half of the time that it has waited, up to 2 s.
 
 ## Numbers

@@ -41,7 +41,7 @@ type durableStream struct {
 }
 
 // maxBytes is the stream's bound. JetStream frees only whole files of up to 8 MiB, and has Raft's log beside them.
-func (s *durableStream) maxBytes() int64 { return s.diskBytes - min(s.diskBytes/2, 48<<20) }
+func (s *durableStream) maxBytes() int64 { return s.diskBytes - min(s.diskBytes/3, 48<<20) }
 
 // ErrWrongLog means that the log belongs to another database.
 var ErrWrongLog = errors.New("this log carries the changes of another database: " +

@@ -27,6 +27,7 @@ type batch struct {
 	ticket ticket // for all of them
 	writes []pending
 	bytes  int
+	stuck  bool // it has had a connection to itself, and used up its time to wait for a lock
 	plainCalls
 }
 
@@ -175,7 +176,7 @@ func (w *Writer) saveTogether(ctx context.Context, b *batch, policy *sqlgen.Poli
 			return r.took
 		} else if w.awaitsPostgres(b.writes[0]) {
 			return 0
-		} else if !noteActive(policy, statements, r) {
+		} else if b.stuck = lockedOut(r.err); !noteActive(policy, statements, r) {
 			break
 		}
 	}

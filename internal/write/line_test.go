@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -64,6 +66,7 @@ func TestANodeTakesAnotherConnectionOnlyIfThatCanHelp(t *testing.T) {
 		width, want int
 	}{
 		"Postgres has room":            {census{computing: 2, room: 8, waiting: 1}, 2, 3},
+		"and attempts are stuck":       {census{room: 8, waiting: 50, stuck: 4, opening: 1}, 5, 9},
 		"nobody waits":                 {census{computing: 2, room: 8}, 2, 2},
 		"the last is not open yet":     {census{computing: 2, room: 8, waiting: 1, opening: 1}, 3, 3},
 		"Postgres is busy":             {census{computing: 6, room: 8, waiting: 1}, 3, 3},
@@ -97,4 +100,40 @@ func TestWritesThatWaitForALockLeaveOthersAConnection(t *testing.T) {
 	q, _ := f.open(w, "free")
 	q.Submit(event(1), query.Values{"sub": []byte("1")})
 	f.untilLast("free", "1")
+}
+
+func TestABatchThatHasWaitedForALockGoesBehindLaterOnes(t *testing.T) {
+	f := newFixture(t)
+	defer f.begin("INSERT INTO event VALUES (7, 0)")()
+	w := f.node(Config{Connections: 1})
+	leave, err := w.pool.places.take(t.Context(), "", false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	q, _ := f.open(w, "c")
+	defer q.Close()
+	q.stayAlone(time.Hour)
+	q.Submit(ops(1, newEvent(7, "")), personOne)
+	f.until("it is in line", func() bool { _, _, waiting := w.pool.all.counts(); return waiting == 1 })
+	// The first lets the write come back to the line, and the second shows where it has gone.
+	last := waitingSince(t.Context(), time.Now())
+	var before atomic.Int64
+	go func() {
+		if leave, err := w.pool.places.take(last, "first", false); err == nil {
+			defer leave()
+			for _, _, waiting := w.pool.all.counts(); waiting < 2 && t.Context().Err() == nil; _, _, waiting = w.pool.all.counts() {
+				runtime.Gosched()
+			}
+		}
+	}()
+	f.until("it is in line", func() bool { _, _, waiting := w.pool.all.counts(); return waiting == 2 })
+	done := make(chan result)
+	note := func(*attempt) error { before.Store(w.pool.roundTrips.Load()); return nil }
+	go func() { done <- w.pool.run(last, attempt{statements: []statement{{sql: "SELECT 1"}}, admit: note}) }()
+	f.until("it is in line", func() bool { _, _, waiting := w.pool.all.counts(); return waiting == 3 })
+	began := w.pool.roundTrips.Load()
+	leave()
+	if <-done; before.Load()-began != 1 {
+		t.Errorf("%d attempts of the write came before a later one", before.Load()-began)
+	}
 }

@@ -287,6 +287,9 @@ func (q *Queue) settleAll(ctx context.Context, b *batch) *protocol.Error {
 	if saved > 0 {
 		q.finish(b.writes[saved-1].write.ID, history)
 	}
+	if b.stuck { // or all that wait for one row would each do so twice before any later write
+		ctx = waitingSince(ctx, time.Now())
+	}
 	for i, p := range b.writes {
 		q.mu.Lock()
 		q.drop(min(i, 1)) // next has taken the first

@@ -35,8 +35,10 @@ type census struct {
 
 // nextWidth leaves the width as it is over a wide range, since each change costs a connection.
 func (c census) nextWidth(width int) int {
-	switch least := leastWidth + c.stuck; {
-	case c.waiting > 0 && c.opening == 0 && (width < least || 2*c.computing < c.room):
+	switch least, hasRoom := leastWidth+c.stuck, 2*c.computing < c.room; {
+	case c.waiting > 0 && c.stuck > 0 && hasRoom: // many in line may be for the same lock, and the others wait behind them
+		return width + min(c.stuck, c.waiting)
+	case c.waiting > 0 && c.opening == 0 && (width < least || hasRoom):
 		return width + 1
 	case width > least && c.computing > c.room:
 		return width - 1

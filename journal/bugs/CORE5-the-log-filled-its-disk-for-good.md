@@ -6,7 +6,7 @@
 
 **Cause.** JetStream frees only whole files, and keeps Raft's log beside them. A server then waited for room that only JetStream could have made.
 
-**Fix.** The stream's bound is 48 MiB below `--log-mib`, or half of it if that is more. A server whose disk is full all the same deletes the older half of the stream's files, and starts again.
+**Fix.** The stream's bound is 48 MiB below `--log-mib`, or two thirds of it if that is more. A server whose disk is full all the same deletes the older half of the stream's files, and starts again.
 
 **Tests.** `TestTheLogsFolderStaysWithinItsBound` and `TestAServerThatHasFilledItsDiskDropsItsOldestBatchesAndGoesOn`.
 
