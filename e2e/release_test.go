@@ -169,30 +169,32 @@ func TestALoneNodesFlagAnswersOnlyAtTheFirstStartThatHasIt(t *testing.T) {
 	w.asksAbout("book.author", "book.shelf")
 }
 
+const swapOfLabels = "ALTER TYPE state RENAME VALUE 'done' TO 't'; ALTER TYPE state RENAME VALUE 'open' TO 'done'; " +
+	"ALTER TYPE state RENAME VALUE 't' TO 'open'"
+
+var jobsWithStates = app{
+	ddl: `CREATE TYPE state AS ENUM ('open', 'done'); CREATE DOMAIN phase AS state;
+		CREATE TABLE job (id int PRIMARY KEY, status state, phases phase[]); INSERT INTO job VALUES (1);
+		CREATE TABLE seat (id int PRIMARY KEY, person int, guest int); INSERT INTO seat VALUES (1, 1, 1)`,
+	config: `{"tables": {"job": {}, "seat": {}}, "rules": {"job": {"read": true, ` + allColumns + `,
+		"write": {"exists": {"from": "seat", "on": {"id": "id"}, "where": ["person", "=", {"auth": "sub"}]}}}}}`,
+}
+
 func TestANodeThatHasYetToHearOfAMigrationWritesNothingByItsNames(t *testing.T) {
 	t.Parallel()
-	const relabel = "ALTER TYPE state RENAME VALUE 'done' TO 't'; ALTER TYPE state RENAME VALUE 'open' TO 'done'; " +
-		"ALTER TYPE state RENAME VALUE 't' TO 'open'"
 	const swapOfRule = "ALTER TABLE seat RENAME person TO t; ALTER TABLE seat RENAME guest TO person; ALTER TABLE seat RENAME t TO guest"
-	jobs := app{
-		ddl: `CREATE TYPE state AS ENUM ('open', 'done'); CREATE DOMAIN phase AS state;
-			CREATE TABLE job (id int PRIMARY KEY, status state, phases phase[]); INSERT INTO job VALUES (1);
-			CREATE TABLE seat (id int PRIMARY KEY, person int, guest int); INSERT INTO seat VALUES (1, 1, 1)`,
-		config: `{"tables": {"job": {}, "seat": {}}, "rules": {"job": {"read": true, ` + allColumns + `,
-			"write": {"exists": {"from": "seat", "on": {"id": "id"}, "where": ["person", "=", {"auth": "sub"}]}}}}}`,
-	}
 	for _, c := range []struct {
 		migration string
 		values    client.Values
 		want      string
 	}{
-		{relabel, client.Values{"id": 1, "status": "done"}, "(1,done,)"},
-		{relabel, client.Values{"id": 1, "phases": []string{"done"}}, "(1,,{done})"},
+		{swapOfLabels, client.Values{"id": 1, "status": "done"}, "(1,done,)"},
+		{swapOfLabels, client.Values{"id": 1, "phases": []string{"done"}}, "(1,,{done})"},
 		{swapOfRule, client.Values{"id": 1, "status": "done"}, "(1,done,)"},
 	} {
 		t.Run(c.want, func(t *testing.T) {
 			t.Parallel()
-			w := start(t, jobs, devcluster.Options{LogServers: 1, Tailers: 1})
+			w := start(t, jobsWithStates, devcluster.Options{LogServers: 1, Tailers: 1})
 			u := w.connect(1, client.Options{})
 			u.complete(`{"from": "job", "select": ["id"]}`, nil)
 			w.Tailers[0].Pause()
@@ -206,6 +208,35 @@ func TestANodeThatHasYetToHearOfAMigrationWritesNothingByItsNames(t *testing.T) 
 				t.Errorf("the row is %s", job)
 			}
 		})
+	}
+}
+
+// Postgres reads the label before the trigger waits, and the labels are the node's again when that wait ends.
+func TestAWriteKeepsItsLabelIfASwapIsUndoneWhileItWaits(t *testing.T) {
+	t.Parallel()
+	slow := jobsWithStates
+	slow.ddl += `; CREATE FUNCTION wait() RETURNS trigger LANGUAGE plpgsql AS
+		$$ BEGIN PERFORM pg_advisory_xact_lock(7); RETURN NULL; END $$;
+		CREATE TRIGGER wait AFTER UPDATE ON job FOR EACH ROW EXECUTE FUNCTION wait()`
+	w := start(t, slow, devcluster.Options{LogServers: 1, Tailers: 1})
+	u := w.connect(1, client.Options{})
+	u.complete(`{"from": "job", "select": ["id"]}`, nil)
+	w.Tailers[0].Pause()
+	w.exec(swapOfLabels)
+	undoing, err := w.db.Begin(w.ctx())
+	w.must(err)
+	_, err = undoing.Exec(w.ctx(), "SELECT pg_advisory_xact_lock(7); "+swapOfLabels)
+	w.must(err)
+	write := u.write(client.Update("job", client.Values{"id": 1, "status": "done"}))
+	w.until("the write waits or is put off", func() bool {
+		return w.value("SELECT count(*) FROM pg_locks WHERE objid = 7 AND NOT granted") != "0" ||
+			strings.Contains(w.Nodes[0].Tail(), "has yet to hear of it")
+	})
+	w.must(undoing.Commit(w.ctx()))
+	w.Tailers[0].Resume()
+	w.must(write.Wait(w.ctx()))
+	if status := w.value("SELECT status::text FROM job"); status != "done" {
+		t.Errorf("the write has stored %s", status)
 	}
 }
 

@@ -50,10 +50,13 @@ func expectNumbers(t *row.Table) string {
 }
 
 // labelChecks has SQL for each enum of which a write gives a label. To rename one locks no table and spoils no plan, so the
-// labels are compared with the node's each time, and only after Postgres has read the write's.
+// labels are compared with the node's each time: after Postgres has read the write's, and also before, since a swap may be
+// undone in between.
 type labelChecks []string
 
-func (checks *labelChecks) add(o *operation) {
+// add returns the checks that are new with this operation.
+func (checks *labelChecks) add(o *operation) labelChecks {
+	before := len(*checks)
 	for _, column := range o.columns {
 		of, field := o.table.Type(column), "(NULL::"+tableName(o.table)+")."+quote(o.table.Columns[column].Name)
 		if of.Kind == row.Array {
@@ -69,6 +72,7 @@ func (checks *labelChecks) add(o *operation) {
 			*checks = append(*checks, check)
 		}
 	}
+	return (*checks)[before:]
 }
 
 func (checks labelChecks) appendTo(statements []Statement) []Statement {

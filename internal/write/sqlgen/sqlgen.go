@@ -248,12 +248,12 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 		if u := o.use(); !slices.Contains(t.uses, u) {
 			t.uses = append(t.uses, u)
 		}
+		t.statements = labels.add(o).appendTo(t.statements)
 		t.refuseForeignIDs(o, w.Owner, ids.foreignIn(op))
 		if !o.inert {
 			t.follow(o, w, atStart[place])
 		}
 		t.statements, t.last = o.appendStatements(t.statements), o
-		labels.add(o)
 		if o.makesPlainID() {
 			plainInserts = append(plainInserts, o)
 		}
