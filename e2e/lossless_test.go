@@ -122,3 +122,24 @@ func TestAFailoverThatLosesNothingHoldsNothing(t *testing.T) {
 		})
 	}
 }
+
+// The standby is not awaited, and has every change. A tailer that starts afterwards delivers only heartbeats.
+func TestAFailoverThatLosesOnlyHeartbeatsStopsNoWriteThoughTheTailerHasRestarted(t *testing.T) {
+	t.Parallel()
+	w, standby, use := startLendingWithStandby(t, false)
+	w.exec(newBooks)
+	w.untilMarked()
+	w.untilReplicated()
+	w.must(standby.Promote(w.ctx()))
+	w.killLevada()
+	w.startLevada()
+	w.untilMarked()
+	w.Postgres.Kill()
+	use(standby)
+	w.untilMarked()
+
+	write := w.connect(1, client.Options{}).write(client.Insert("book", client.Values{"title": "after"}))
+	if !w.savedUnlessWritesStop(write) {
+		t.Error("writes wait for levada resume, though no change was lost")
+	}
+}

@@ -58,7 +58,7 @@ func TestNoIDIsGivenTwiceThroughRandomRestoresAndCrashes(t *testing.T) {
 				u.agree(u.complete(`{"from": "line"}`, nil), "SELECT * FROM line ORDER BY id")
 				write := u.insertLine()
 				if needsResume {
-					w.until("it is saved or waits", func() bool { return u.Snapshot().Pending == 0 || w.value(lostSQL) == "t" })
+					w.savedUnlessWritesStop(write)
 					w.resume()
 				}
 				w.must(write.Wait(w.ctx()))
@@ -87,6 +87,21 @@ func TestNoIDIsGivenTwiceThroughRandomRestoresAndCrashes(t *testing.T) {
 }
 
 const lostSQL = "SELECT CASE WHEN lost THEN 't' END FROM levada.seal"
+
+// savedUnlessWritesStop waits until the write is saved, or all writes wait for levada resume, and reports the first.
+func (w *world) savedUnlessWritesStop(write *client.Write) (saved bool) {
+	w.Helper()
+	w.until("it is saved or waits", func() bool {
+		select {
+		case <-write.Done():
+			w.must(write.Wait(w.ctx()))
+			saved = true
+		default:
+		}
+		return saved || w.value(lostSQL) == "t"
+	})
+	return saved
+}
 
 // restoreSomehow returns once the node runs, and reports whether it has left levada resume to its caller.
 func (w *world) restoreSomehow(random *rand.Rand, restore func()) (needsResume bool) {

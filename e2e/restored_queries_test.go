@@ -75,3 +75,26 @@ func TestRestoredFilesServeNoKeptQueryThatWasWithdrawnSince(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeptQueryOutlastsASecondResumeBeforeAnyNodeIsBack(t *testing.T) {
+	t.Parallel()
+	bin := postgresWithPgDump(t)
+	w := start(t, declaringNotes(bank, teamNotes), devcluster.Options{Postgres: localpg.Options{Bin: bin}})
+	run := w.mustRunPrograms(bin)
+	w.release(declaringNotes(bank, myTally), "--keep-until", "2099-01-01").want(0)
+	w.untilMarked()
+	run(dumpWith)
+	w.must(w.Nodes[0].Stop())
+	w.pause()
+	run(inPlace)
+	w.resume("--whole")
+	w.resume("--whole")
+	w.startLevada()
+	w.settled()
+
+	u := w.connect(1, client.Options{})
+	u.agree(u.open(myTally, nil), "TABLE tally")
+	if _, err := u.open(teamNotes, u.team()).Complete(w.ctx()); err != nil {
+		t.Errorf("the kept query gives %v", err)
+	}
+}
