@@ -20,6 +20,8 @@ type Kept struct {
 	Label string          `json:"label"` // "NAME@HASH", since a name may have had several
 	Query json.RawMessage `json:"query"`
 	Until int64           `json:"until"` // in Unix seconds, by Postgres's clock
+	// Unasked says that nobody gave the date: it is kept only for its URL, and goes with the declaration that covers it.
+	Unasked bool `json:"unasked,omitempty"`
 }
 
 // KeptIn reads row.Schema.KeptQueries.
@@ -60,7 +62,7 @@ type Changes struct {
 	Withdrawn []string // names and labels
 	// Missed are the names and labels that were to be withdrawn, and stand for nothing. That is no error, since a script may run twice.
 	Missed []string
-	Spared []Kept // those that stay kept though their name was to be withdrawn
+	Spared []Kept // those that stay kept though their name, or a declaration that covers them, was to be withdrawn
 }
 
 // Plan takes the declarations that are in force, those that are kept, and the next configuration's.
@@ -77,19 +79,19 @@ func (r Release) Plan(inForce map[string]json.RawMessage, kept []Kept, next map[
 		case !redate:
 			c.Kept = append(c.Kept, k)
 		case r.KeepUntil.IsZero() && covered: // only its URL is at stake, and to keep that shows no further row
-			k.Until = now.Add(UsualKeeping).Unix()
+			k.Until, k.Unasked = now.Add(UsualKeeping).Unix(), true
 			c.Kept, c.Dated = append(c.Kept, k), append(c.Dated, k)
 		case r.KeepUntil.IsZero():
 			undecided = append(undecided, name)
 		case covered && !r.KeepUntil.After(now):
 			c.Withdrawn = append(c.Withdrawn, name)
 		default:
-			k.Until = r.KeepUntil.Unix()
+			k.Until, k.Unasked = r.KeepUntil.Unix(), false
 			c.Kept, c.Dated = append(c.Kept, k), append(c.Dated, k)
 		}
 	}
 	for _, k := range kept {
-		if r.withdrawsHeirOf(k, inForce, kept) && !covering.covers(k.Query) {
+		if k.Unasked && r.withdrawsHeirOf(k, inForce, kept) && !covering.covers(k.Query) {
 			c.Withdrawn = append(c.Withdrawn, k.Label)
 			continue
 		}
@@ -100,7 +102,9 @@ func (r Release) Plan(inForce map[string]json.RawMessage, kept []Kept, next map[
 		decide(Kept{Label: fmt.Sprintf("%s@%x", name, sum[:4]), Query: inForce[name]}, name, true)
 	}
 	c.Missed = slices.DeleteFunc(slices.Clone(r.Withdraw), func(name string) bool { return slices.Contains(c.Withdrawn, name) })
-	c.Spared = slices.DeleteFunc(slices.Clone(c.Kept), func(k Kept) bool { return !slices.Contains(r.Withdraw, k.Name()) })
+	c.Spared = slices.DeleteFunc(slices.Clone(c.Kept), func(k Kept) bool {
+		return !slices.Contains(r.Withdraw, k.Name()) && !r.withdrawsHeirOf(k, inForce, kept)
+	})
 	for _, label := range r.Redate {
 		if !slices.ContainsFunc(kept, func(k Kept) bool { return k.Label == label }) {
 			return c, fmt.Errorf("no query is kept as %q: levada status lists those that are", label)
@@ -114,7 +118,7 @@ func (r Release) Plan(inForce map[string]json.RawMessage, kept []Kept, next map[
 	return c, nil
 }
 
-// withdrawsHeirOf reports whether a kept declaration is only the former URL of one that is being withdrawn.
+// withdrawsHeirOf reports whether a kept declaration may be the former URL of one that is being withdrawn.
 func (r Release) withdrawsHeirOf(k Kept, inForce map[string]json.RawMessage, kept []Kept) bool {
 	return slices.ContainsFunc(r.Withdraw, func(name string) bool {
 		if i := slices.IndexFunc(kept, func(heir Kept) bool { return heir.Label == name }); i >= 0 {

@@ -86,3 +86,12 @@ func TestAFormerNameIsWithdrawnWithItsQuery(t *testing.T) {
 		t.Errorf("after its label was withdrawn, %v are kept: %v", c.Kept, err)
 	}
 }
+
+func TestAQueryThatWasKeptByADateOutlastsOneThatCoversIt(t *testing.T) {
+	now, narrow, wide := time.Now(), named("a", `'limit': 1`), named("b", `'limit': 9`)
+	first, _ := Release{KeepUntil: now.Add(time.Hour)}.Plan(narrow, nil, wide, now)
+	c, err := Release{Withdraw: []string{"b"}}.Plan(wide, first.Kept, nil, now)
+	if err != nil || len(c.Kept) != 1 || len(c.Spared) != 1 {
+		t.Errorf("%v are kept, and the operator is told of %v: %v", c.Kept, c.Spared, err)
+	}
+}
