@@ -44,3 +44,7 @@ Before sockets could rest, 6,000 clients took 2,732 heartbeats a second in place
 
 **A busy machine's death takes as long as its clients' loads (N17).** What fed itself is gone, and what is left is work. Above, two cores did it for 3,900 clients in the 6.3 s after the alarm, beside their own.
 At full size, before these changes, a death took 4.8 s on machines that were half idle, against a least time of 4.3. On full ones it took 14.6 s, against 8.5. Only idle cores shorten that.
+
+## A cost that a review found
+
+The weights by pace came with a cap that kept a quick node under 78% of its sockets. An independent reviewer ported that test to the new rules, and quick nodes reached 82%. So they have a little less room for a dead node's clients.

@@ -11,3 +11,5 @@
 **Tests.** `TestABusyNodeHandsOverWheneverAnotherHasTimeAndOnlyThen`. It replaces a test that asked for a hand-over to a node with a crowd too.
 
 **Cost.** While every other node is short of time, a busy one keeps its clients.
+
+**What stays.** Clients leave only as fast as other nodes load them, so a large node needs over 5 s. To ask all at once would only move the wait to the others' lines. `known_hb1_test.go` shows it.
