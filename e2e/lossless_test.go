@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"os"
 	"testing"
 
 	"github.com/levada-sync/levada/client"
@@ -69,7 +68,6 @@ func TestAFaultThatLosesNothingHoldsNothing(t *testing.T) {
 		"restarts while the node is stopped":     {rounds: 2, steps: steps{stop, restart, restart}},
 		"restarts while its disk is lost":        {rounds: 6, steps: steps{wipe, crash, restart}},
 		"a lost slot and a restart":              {rounds: 2, steps: steps{kill, restart, loseSlots, restart}},
-		"those, and a lost log":                  {rounds: 1, steps: steps{stop, loseSlots, restart, func(w *world) { w.must(os.RemoveAll(w.Nodes[0].Data + "/log")) }}},
 		"levada resume under a running node":     {rounds: 1, steps: steps{resume}},
 		"levada resume twice, with no node":      {rounds: 1, steps: steps{stop, resume, resume}},
 		"a pause, which ends as a whole restore": {rounds: 1, steps: steps{(*world).pause, func(w *world) { w.resume("--whole") }}},

@@ -145,3 +145,54 @@ func TestWritesWaitAfterABaseBackupThatNoNodeHasOutlived(t *testing.T) {
 		})
 	}
 }
+
+// Postgres has all of such a copy, which says nothing of what came later.
+func TestACopyFromBeforeABaseBackupLetsNoWriteIn(t *testing.T) {
+	t.Parallel()
+	bin := postgresWithPgDump(t)
+	w := start(t, serialLines, devcluster.Options{LogServers: 1, Nodes: 2, Postgres: localpg.Options{Bin: bin}})
+	early := w.Nodes[0]
+	w.untilMarked()
+	w.must(early.Stop())
+	restore := w.backUpWhileRunning(bin, func(string) {})
+	w.exec("INSERT INTO line DEFAULT VALUES")
+	w.settled(w.Nodes[1])
+	for _, p := range w.Processes() {
+		if p.Kill(); p != early {
+			w.must(p.Wipe())
+		}
+	}
+	restore()
+	w.startLevada()
+	w.settled()
+
+	u := w.connect(1, client.Options{Addrs: []string{early.Addr}})
+	u.complete(`{"from": "line"}`, nil)
+	write := u.insertLine()
+	if w.savedUnlessWritesStop(write) {
+		t.Fatal("a write was saved before levada resume")
+	}
+	w.resume()
+	w.must(write.Wait(w.ctx()))
+}
+
+var numberedLines = openTables(`CREATE SEQUENCE s;
+	CREATE TABLE line (id text PRIMARY KEY DEFAULT lpad(nextval('s')::text, 4, '0'), n int)`, "line")
+
+func TestANamedSequenceGivesNoKeyTwiceIfOnlyItsTableIsRestored(t *testing.T) {
+	t.Parallel()
+	bin := postgresWithPgDump(t)
+	w := start(t, numberedLines, devcluster.Options{Postgres: localpg.Options{Bin: bin}})
+	run := w.mustRunPrograms(bin)
+	run(dumpWith + "-t line -t s")
+	restoreAndInsert := func() string {
+		w.pause()
+		run(inPlace)
+		w.resume("--rows-only", "--skip-ids=s=500")
+		w.exec("INSERT INTO line DEFAULT VALUES")
+		return w.value("SELECT id FROM line")
+	}
+	if first, second := restoreAndInsert(), restoreAndInsert(); first == second {
+		t.Errorf("the key %s is given again", first)
+	}
+}

@@ -39,6 +39,7 @@ So while only heartbeats come, a line's name also has the last change and its li
 ## With no witness
 
 If the log is lost too, a tailer stops writes where Postgres shows a restore: it has restarted without its slot, or its timeline began at a recovery target.
-A node's copy of that epoch then settles it, either way. We first did so for any promotion that was not awaited, which broke the promise that a failover that loses nothing needs nobody.
+We first did so for any promotion that was not awaited, which broke the promise that a failover that loses nothing needs nobody.
+We also let a node's copy end that wait, but a copy from before the backup then let writes in. A copy can show a loss, and never that there was none.
 
 One snapshot of the disks of Postgres and of all nodes leaves no sign but in the clients. A client's word must not stop everybody's writes, so the manual has the operator resume before those nodes start.

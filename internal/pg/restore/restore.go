@@ -192,9 +192,10 @@ func (r Ending) prepare(ctx context.Context, db *pg.DB, conn *pgx.Conn, found se
 
 // ask fails with all the questions that the operator has yet to answer.
 func (r Ending) ask(ctx context.Context, conn *pgx.Conn, found seal.State, earlier bool, synced []schema.Note) (idskip.Plan, error) {
+	var apart string
 	var whole error
 	if found.Installed && !earlier {
-		if _, whole = r.whyApart(ctx, conn, found); whole != nil && !errors.Is(whole, ErrWholeOrNot) {
+		if apart, whole = r.whyApart(ctx, conn, found); whole != nil && !errors.Is(whole, ErrWholeOrNot) {
 			return idskip.Plan{}, whole
 		}
 	}
@@ -205,6 +206,7 @@ func (r Ending) ask(ctx context.Context, conn *pgx.Conn, found seal.State, earli
 		}
 	}
 	ids, err := r.SkipIDs.Plan(ctx, conn, tables)
+	ids.Apart = apart != ""
 	if whole != nil && err != nil {
 		return ids, fmt.Errorf("%w\nBesides, %w", whole, err)
 	}

@@ -23,9 +23,8 @@ func NoteLoss(ctx context.Context, conn *pgx.Conn, d Delivery) error {
 	return err
 }
 
-// SuspectLossSQL is NoteLoss for a Postgres that looks restored, when the log does not say what was delivered. A
-// node's copy of that epoch then settles it, either way.
-const SuspectLossSQL = "update levada.seal set lost = true, suspected = (select id from levada.epoch) where not lost"
+// SuspectLossSQL is NoteLoss for a Postgres that looks restored, when nobody knows what was delivered.
+const SuspectLossSQL = "update levada.seal set lost = true"
 
 // LeaveEpochSQL comes before the present epoch is replaced.
 const LeaveEpochSQL = "insert into levada.past select id from levada.epoch where id is not null on conflict do nothing"
@@ -34,7 +33,7 @@ const LeaveEpochSQL = "insert into levada.past select id from levada.epoch where
 // nobody has noted yet. Writes go on waiting if a node has told of an earlier skip since this one began.
 func Accept(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, `update levada.seal set lost = exists (select from levada.skips where moved and counted < jsonb_array_length(ids)),
-		suspected = null, resumed_in = `+pg.HistorySQL+"; "+
+		resumed_in = `+pg.HistorySQL+"; "+
 		LeaveEpochSQL+"; update levada.past set resumed = true where not resumed")
 	return err
 }

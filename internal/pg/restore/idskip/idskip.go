@@ -90,6 +90,9 @@ type sequence struct {
 
 // Plan says how far each sequence is to move. The zero value moves none.
 type Plan struct {
+	// Apart says that the sequences may be from an earlier moment than the record of the skips.
+	Apart bool
+
 	usual     int64
 	sequences []sequence
 }
@@ -144,7 +147,7 @@ func (p Plan) Skip(ctx context.Context, conn *pgx.Conn) (r Report, _ error) {
 		if e.Why == "" {
 			var err error
 			from := earlier
-			if s.named { // a larger value may do harm, and the app may have restarted it on purpose
+			if s.named && !p.Apart { // a larger value may do harm, and the app may have restarted it on purpose
 				from = undone
 			}
 			e.Skipped, err = s.skip(ctx, conn, from, reached)

@@ -218,3 +218,15 @@ func TestANamedSequenceThatTheAppHasRestartedMovesOnlyByItsMargin(t *testing.T) 
 		exec(t, conn, "alter sequence public.s restart 1")
 	}
 }
+
+func TestASkipUnderWayKeepsTheFurtherOneThatANodeTellsOf(t *testing.T) {
+	t.Parallel()
+	conn := connect(t, pgtest.Database(t, "create table t (id serial primary key)"))
+	exec(t, conn, `insert into levada.skips (ids, reached) values ('["told"]', '{"public.t_id_seq": 10000}')`)
+	if err := record(t.Context(), conn, map[string]int64{"public.t_id_seq": 900}, 0); err != nil {
+		t.Fatal(err)
+	}
+	if skip(t, conn, 5); len(insert(t, conn)) != len("10000") {
+		t.Error("the next skip has ended before the one that the node told of")
+	}
+}

@@ -26,7 +26,6 @@ alter table levada.seal add if not exists generation text not null default '0';
 alter table levada.seal add if not exists first boolean not null default true; -- levada resume has started no generation
 alter table levada.seal add if not exists paused boolean not null default false; -- writes wait for levada resume
 alter table levada.seal add if not exists lost boolean not null default false; -- they wait until it has skipped ids; see levada.note_loss
-alter table levada.seal add if not exists suspected text; -- lost is set only since Postgres looked restored at the end of this epoch
 alter table levada.seal add if not exists resumed_in bigint not null default 0; -- the lifetime of the server in which it last did
 
 create table if not exists levada.sealed (

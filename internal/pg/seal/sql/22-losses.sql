@@ -13,17 +13,15 @@ create table if not exists levada.past (epoch text primary key, resumed boolean 
 create or replace function levada.note_loss(of_epoch text, line text, version bigint, lifetime bigint) returns void
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
-  if line not like '%.%.%' or not levada.in_place() or exists (select from levada.past where epoch = of_epoch and resumed) then
-    return;
-  elsif levada.has(line, version) or levada.has_changes(line) then
-    update levada.seal set lost = false, suspected = null where suspected = of_epoch;
+  if line not like '%.%.%' or levada.has(line, version) or levada.has_changes(line) or not levada.in_place()
+    or exists (select from levada.past where epoch = of_epoch and resumed)
+  then
     return;
   end if;
   perform from levada.seal for no key update; -- a levada resume that is under way ends first
   insert into levada.past select of_epoch, resumed_in = lifetime and not exists (select from levada.epoch where id = of_epoch)
   from levada.seal on conflict do nothing;
-  update levada.seal set lost = true, suspected = null
-  where (not lost or suspected is not null) and exists (select from levada.past where epoch = of_epoch and not resumed);
+  update levada.seal set lost = true where not lost and exists (select from levada.past where epoch = of_epoch and not resumed);
 end $$;
 
 -- What levada resume has done to the app's sequences. A restore takes this row back with them, so each node keeps a copy.
@@ -54,7 +52,7 @@ language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
   if not coalesce((select ids from levada.skips), '[]') @> (known->'ids') then
     perform from levada.seal for no key update;
-    update levada.seal set lost = true, suspected = null from levada.skips where moved and not ids @> (known->'ids');
+    update levada.seal set lost = true from levada.skips where moved and not ids @> (known->'ids');
     perform levada.add_skips(known->'ids', known->'reached');
   end if;
   if known is not null and exists (select from levada.skips where moved and not heard) then -- or it writes nothing
