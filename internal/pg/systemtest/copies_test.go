@@ -26,7 +26,10 @@ func TestNamesThatPassOnAreSeenThroughACopy(t *testing.T) {
 		"in the original":      {swapIn("job") + copyOfJob + turnToCopy},
 		"in the copy":          {copyOfJob + swapIn("shadow") + turnToCopy},
 		"in the copy, earlier": {copyOfJob, swapIn("shadow"), turnToCopy + "; drop table old"},
-		"aside":                {"alter table job rename to old;" + swapIn("old") + "create table job (like old including all)"},
+		"in both, earlier":     {copyOfJob, swapIn("shadow"), swapIn("job"), "select levada.note()", turnToCopy},
+		"in both, and dropped": {
+			copyOfJob, swapIn("shadow"), swapIn("job"), "select levada.note()", "drop table job; alter table shadow rename to job"},
+		"aside": {"alter table job rename to old;" + swapIn("old") + "create table job (like old including all)"},
 		"in the copy, beside another rename": {
 			"alter table job add extra int;" + copyOfJob + swapIn("shadow"), "alter table job rename extra to spare;" + turnToCopy},
 		"in both": {copyOfJob + swapIn("job") + swapIn("shadow") + turnToCopy},

@@ -41,15 +41,16 @@ begin
   return levada.name_map(jsonb_path_query_array(parts, '$[*].name')) - array(select value from jsonb_each_text(renamed)) || renamed;
 end $$;
 
--- Whether a copy's renames can be followed, given the rolls of both tables. If this transaction has renamed one of the same columns
--- in the original too, nothing tells whether the copy only repeats that.
+-- Whether a copy's renames can be followed, given the rolls of both tables. If one of the same names has been renamed in the original
+-- by this transaction, or has passed on there, the copy may only repeat that. To follow it would undo a swap, and its question.
 create or replace function levada.knows_copy(original jsonb, copy jsonb) returns boolean
 language plpgsql stable set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off as $$
 begin
   return not exists (
-    select from jsonb_each_text(original->'trail') t(was, now), jsonb_array_elements(copy->'parts') p
+    select from jsonb_array_elements(copy->'parts') p
     join levada.first_names f on (relation, number) = ((copy->>'oid')::oid, (p->>'number')::int)
-    where was <> now and array[was, now] && array[f.name, p->>'name']);
+    where original->'passed' ?| array[f.name, p->>'name'] or exists (
+      select from jsonb_each_text(original->'trail') t(was, now) where was <> now and array[was, now] && array[f.name, p->>'name']));
 end $$;
 
 -- The names that a copy has in another order than its original. They may have been swapped.

@@ -97,7 +97,7 @@ end $$;
 create or replace function levada.roll_of_original(was jsonb) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
-  now constant jsonb := jsonb_build_object('oid', was->'origin', 'parts', (
+  now constant jsonb := jsonb_build_object('oid', was->'origin', 'passed', was->'passed', 'parts', (
     select jsonb_agg(jsonb_build_object('name', attname, 'number', attnum) order by attnum) from pg_attribute
     where attrelid = (was->>'origin')::oid and attnum > 0 and not attisdropped and levada.legible(attname)));
 begin
