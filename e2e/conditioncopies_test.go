@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
 // copyOf gives a condition a row as a host has it after that was serialized.
@@ -76,5 +77,27 @@ func TestACopyOfARowWaitsForTheWritesThatItMayHaveShown(t *testing.T) {
 	want(save("later", 8).RawSeen(copyOf(`{"id": "1", "body": "theirs", "version": 7}`)), "saved")
 	if _, err := e.Write(save("other", 9).RawSeen(copyOf(`{"id": "2", "version": 8}`))); err == nil {
 		t.Error("another row was taken as seen")
+	}
+}
+
+func TestACopyWhoseVersionCameBeneathAPendingEditWaitsForThat(t *testing.T) {
+	w, _ := startConditionCases(t)
+	w.exec("INSERT INTO raised VALUES (1), (2)")
+	e := w.editor(1, "raised", client.Options{})
+	save := func(id, body string) client.Op {
+		return client.Update("raised", client.Values{"id": id, "body": body}).IfUnchanged("version")
+	}
+	e.shown()
+	lock := pgtest.Connect(t, w.Upstream)
+	_, err := lock.Exec(w.ctx(), "BEGIN; SELECT FROM raised WHERE id = 2 FOR UPDATE")
+	w.must(err)
+	e.write(save("2", "it holds up the others"))
+	first, before := e.write(save("1", "mine")), e.shown().Get("version")
+	w.exec("UPDATE raised SET body = 'theirs' WHERE id = 1")
+	w.until("the other's version is shown", func() bool { return e.shown().Get("version") != before })
+	second := e.write(save("1", "more").RawSeen(copyOf(fmt.Sprintf(`{"id": "1", "version": %v}`, e.shown().Get("version")))))
+	_, err = lock.Exec(w.ctx(), "COMMIT")
+	if w.must(err); w.outcomeOf(first) != "changed" || w.outcomeOf(second) != "changed" {
+		t.Errorf("the edits are %s and %s", w.outcomeOf(first), w.outcomeOf(second))
 	}
 }

@@ -334,6 +334,9 @@ func (c *Core) Sources(op, copied protocol.Op, compared []string) (names []strin
 					ops = append(ops, edit.Op)
 				}
 				note(e.name, ops)
+				if !e.failed && !slices.Contains(names, e.name) && replica.Outdates(copied, compared, e.edits) {
+					names = append(names, e.name)
+				}
 			}
 		}
 	}

@@ -95,6 +95,19 @@ func (r *Replica) MayHaveGiven(op, copied protocol.Op, compared []string) bool {
 	return gave
 }
 
+// Outdates reports whether a copy of a row has another value in a compared column than one of a write's conditions expects.
+// If that write is pending, the value has come beneath it, with a change that the write hides.
+func Outdates(copied protocol.Op, compared []string, write []Edit) bool {
+	return slices.ContainsFunc(write, func(e Edit) bool {
+		return e.Expects && slices.ContainsFunc(compared, func(name string) bool {
+			column := e.table.ColumnCalled(name)
+			expected, expects := e.cells[column]
+			has, _, err := parseCells(e.table, protocol.Op{Row: map[string]json.RawMessage{name: copied.Row[name]}, Types: copied.Types})
+			return expects && err == nil && !expected.Same(has[column])
+		})
+	})
+}
+
 // Gives returns the value that it sets or expects in a column.
 func (e Edit) Gives(name string) (Sight, bool) {
 	column := e.table.ColumnCalled(name)

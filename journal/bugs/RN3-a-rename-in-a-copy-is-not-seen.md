@@ -13,3 +13,5 @@
 **Tests.** `copies_test.go`. `known_copies_test.go` has what is left, and is expected to fail.
 
 **Cost.** One row for each renamed column of a table that is not synced.
+
+**What stays.** If the cutover renames, in the original, one of two columns that the copy has swapped, the copy goes by present names, and nobody is asked (RWE9). Its rules close only until the next apply.

@@ -67,7 +67,12 @@ func TestPostgresHasEachCommitsFenceBeforeEitherTailGivesIt(t *testing.T) {
 			}
 		}
 	}
-	if generation == "0" || f.Line == second.Line || has(f, basis{f.Line, f.Version + 1<<30}) || has(f, basis{f.Line + "x", 1}) {
+	// While only heartbeats come, a line's name goes on with its last change, and Postgres is asked for that one alone.
+	plain := func(line string) string { return strings.Join(strings.SplitN(line, ".", 4)[:3], ".") }
+	line := plain(f.Line)
+	quiet := fmt.Sprintf("%s.%s.%x", line, line[strings.LastIndex(line, ".")+1:], f.Version+1<<30)
+	if generation == "0" || line == plain(second.Line) || has(f, basis{line, f.Version + 1<<30}) || has(f, basis{line + "x", 1}) ||
+		has(f, basis{quiet, f.Version + 1<<30}) {
 		t.Errorf("in the generation %s, too much is vouched for beside %v and %v", generation, seen(f), seen(second))
 	}
 	if harness.Ask[bool](f, "select count(*) > count(distinct line) from levada.fence") {

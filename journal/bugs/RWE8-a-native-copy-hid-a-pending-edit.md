@@ -1,0 +1,15 @@
+# RWE8. In the Go core, a copy with another user's version replaced that user's edit (partly open)
+
+**Found by.** An independent tester of the repairs to conditions.
+
+**How it showed.** A trigger raised `version`. Bob's edit arrived beneath Ann's pending one, so her form showed her text with his version. Her next save, with a draft or `{id, version}` as `seen`, replaced his.
+
+**Cause.** A copy had to wait only for the writes that had given one of its values.
+
+**Fix.** It also waits for each pending write whose condition expects another value in a compared column.
+
+**What failed.** The same test for writes that have failed would reject every later copy, since the Go core does not remember which values a write showed. So a draft that is saved only after the first edit's rejection still passes. It is listed with RWA5.
+
+**Tests.** `TestACopyWhoseVersionCameBeneathAPendingEditWaitsForThat`.
+
+**Cost.** None.
