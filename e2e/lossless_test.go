@@ -126,6 +126,10 @@ func TestAFailoverThatLosesOnlyHeartbeatsStopsNoWriteThoughTheTailerHasRestarted
 	t.Parallel()
 	w, standby, use := startLendingWithStandby(t, false)
 	w.exec(newBooks)
+	// A change that is decoded again is another case, which TestAChangeThatIsDecodedAgainKeepsItsEarlierLine has.
+	confirmed := "SELECT count(*) FROM pg_replication_slots WHERE NOT temporary AND confirmed_flush_lsn >= '" +
+		w.value("SELECT pg_current_wal_insert_lsn()::text") + "'"
+	w.until("the slot has confirmed the change", func() bool { return w.value(confirmed) != "0" })
 	w.untilMarked()
 	w.untilReplicated()
 	w.must(standby.Promote(w.ctx()))

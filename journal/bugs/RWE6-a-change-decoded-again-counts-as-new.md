@@ -11,3 +11,5 @@ This bug is open. It is what is left of [RWC3](RWC3-lost-heartbeats-stopped-writ
 **What would fix it.** A tailer could keep the earlier name for a change that was delivered before, if Postgres is shown to have that very commit.
 
 **Tests.** `TestAChangeThatIsDecodedAgainKeepsItsEarlierLine`, which is expected to fail.
+
+**It also failed RWC3's test once,** on busy cores: the new tailer began before the change. That test now waits until the slot has confirmed it, so each test has one of the two cases.
