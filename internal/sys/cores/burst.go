@@ -36,9 +36,9 @@ func isBursting() bool    { return clock.Uptime() < time.Duration(burstUntil.Loa
 func inLargeCommit() bool { return clock.Uptime() < time.Duration(largeUntil.Load()) }
 
 // commitLoan returns how much more garbage a large commit may make. It goes by the clients, as a collection's work does.
-func commitLoan(clients uint64, spare func() int64) uint64 {
+func commitLoan(clients uint64, room int64) uint64 {
 	const forClient = 40 << 10
-	return min(clients*forClient, uint64(max(spare(), 0))/8)
+	return min(clients*forClient, share(room))
 }
 
 // presentRoom is garbageRoom, or more during a burst. It always stays short of the runtime's threshold.

@@ -24,7 +24,7 @@ func TestABurstPutsOffACollectionButNotUntilTheRuntimeWouldStartIt(t *testing.T)
 func TestOnlyALargeCommitsBurstIsLentMemory(t *testing.T) {
 	const live = 100 << 20
 	burstUntil.Store(math.MaxInt64)
-	lentToCommit.Store(commitLoan(5000, func() int64 { return 64 << 30 }))
+	lentToCommit.Store(commitLoan(5000, 64<<30))
 	defer burstUntil.Store(0)
 	defer lentToCommit.Store(0)
 	defer largeUntil.Store(0)

@@ -1,15 +1,19 @@
 package cores
 
 import (
+	"context"
+	"runtime/metrics"
 	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/sys/clock"
+	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/internal/sys/slab"
 )
 
-// Clients make most of a node's garbage, and memory that is spare can buy cores. So the node lends some to the garbage: a little
-// for each client, and much for each of a crowd of arrivals, from which a collection would take all its time for about a second.
-// See journal/2561-crowd-mode.md and journal/2921-what-a-crowd-is-lent.md.
+// Clients make most of a node's garbage, and memory that is spare can buy cores. So the node lends some to the
+// garbage: for each client, and for each of a crowd of arrivals, from which a collection would take about a second.
+// See journal/2921-what-a-crowd-is-lent.md and journal/3580-collecting-less-often.md.
 
 var (
 	clients      atomic.Int64
@@ -46,15 +50,51 @@ func crowdAllowed() int64 {
 	return waiting.Load() * 5 / 4
 }
 
-// loan returns how much more garbage is allowed. The node's copy leaves an eighth of the spare memory unused.
-func loan(live, clients, crowd uint64, spare func() int64) uint64 {
+// holdings is what a loan goes by, in bytes.
+type holdings struct {
+	clients        uint64 // a count
+	live, slabs    uint64
+	room, unmapped int64 // see mapped.Spare
+}
+
+func presentHoldings() holdings {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	const leastHeap = 4 << 20 // the runtime's own, which it scales by the percentage
+	h := holdings{clients: uint64(clients.Load()), live: max(live[0].Value.Uint64(), leastHeap), slabs: uint64(slab.Taken())}
+	if h.clients > 0 || isCrowded() {
+		h.room, h.unmapped = mapped.Spare()
+	}
+	return h
+}
+
+// share is how much of some spare memory a loan may take. The node's copy leaves as much unused.
+func share(spare int64) uint64 { return uint64(max(spare, 0)) / 8 }
+
+// loan returns how much more garbage is allowed. A small one is worth some pages of a copy. A large one is not, and
+// only fills what the clients leave of their allowance.
+func (h holdings) loan(crowd uint64) uint64 {
 	const (
 		forClient  = 12 << 10  // about half of what one keeps live
 		forArrival = 100 << 10 // about the garbage of a resume
+		allowance  = 140 << 10 // of the 200 KB that an operator gives a client; the rest is for peaks
 	)
-	wanted := clients*forClient + min(crowd*forArrival, 3*live)
-	if wanted == 0 {
-		return 0
-	}
-	return min(wanted, uint64(max(spare(), 0))/8)
+	small := min(h.clients*forClient+min(crowd*forArrival, 3*h.live), share(h.room))
+	allowed, taken := h.clients*allowance, h.live+garbageRoom(h.live)+h.slabs
+	return max(small, min(allowed-min(taken, allowed), share(h.unmapped)))
+}
+
+// keepLoanCurrent follows the clients, and the memory that other processes take. Collections alone are too far apart.
+func keepLoanCurrent(ctx context.Context) {
+	const reviewEvery = 2 * time.Second
+	clock.Every(ctx, reviewEvery, func() {
+		if spaced.Load() && isStale(lent.Load(), presentHoldings().loan(0)) {
+			setPace()
+		}
+	})
+}
+
+// isStale lets small changes pass, since each new pace stops the world.
+func isStale(lent, due uint64) bool {
+	return max(lent, due)-min(lent, due) > max(lent/4, leastGarbage/4)
 }

@@ -43,8 +43,6 @@ func runtimeRoom(live uint64, governed bool) uint64 {
 
 // SpaceCollections sets the collector's pace anew after each collection, unless the operator has set it.
 func SpaceCollections() {
-	// Setting GOGC to 200 or more makes collections rarer. The node does not, because that takes memory for each client
-	// and gains at most a fortieth of its processor time. Set it if memory is to spare. See journal/1001-the-collector.md.
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -68,19 +66,14 @@ var pacing sync.Mutex
 func setPace() {
 	pacing.Lock()
 	defer pacing.Unlock()
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	const leastHeap = 4 << 20 // the runtime's own, which it scales by the percentage
-	heap := max(live[0].Value.Uint64(), leastHeap)
-	served, spare := uint64(clients.Load()), sync.OnceValue(mapped.Room)
-	crowd := crowdAllowed()
+	h, crowd := presentHoldings(), crowdAllowed()
 	lentFor.Store(crowd)
-	lent.Store(loan(heap, served, 0, spare))
+	lent.Store(h.loan(0))
 	var toCommit uint64
 	if inLargeCommit() && !isCrowded() {
-		toCommit = commitLoan(served, spare)
+		toCommit = commitLoan(h.clients, h.room)
 	}
-	debug.SetGCPercent(int(100 * (runtimeRoom(heap, governed.Load()) + loan(heap, served, uint64(crowd), spare) + toCommit) / heap))
+	debug.SetGCPercent(int(100 * (runtimeRoom(h.live, governed.Load()) + h.loan(uint64(crowd)) + toCommit) / h.live))
 	lentToCommit.Store(toCommit)
 }
 
@@ -125,7 +118,7 @@ func isDue(garbage, live uint64, since time.Duration) bool {
 
 // collect takes how many cores the process has used lately.
 func (c *collector) collect(busyCores float64) {
-	if givesBack(c.samples[2].Value.Uint64(), c.samples[3].Value.Uint64(), busyCores) {
+	if givesBack(c.samples[2].Value.Uint64(), c.samples[3].Value.Uint64(), lent.Load(), busyCores) {
 		debug.FreeOSMemory()
 	} else {
 		runtime.GC()
@@ -134,8 +127,8 @@ func (c *collector) collect(busyCores float64) {
 
 // givesBack reports whether a collection is to give memory back to the system, which the runtime takes minutes to do. That is
 // so if much of the heap is free even now that the garbage is at its most. But the whole process all but stands still for about
-// a second for each gigabyte. So a node that is at work leaves large amounts to the runtime.
-func givesBack(live, free uint64, busyCores float64) bool {
+// a second for each gigabyte. So a node that is at work leaves large amounts to the runtime. What was lent would go too.
+func givesBack(live, free, lent uint64, busyCores float64) bool {
 	const atWork, large = 0.5, 256 << 20
-	return free > max(garbageRoom(live)/2, leastGarbage) && (free < large || busyCores < atWork)
+	return free > max((garbageRoom(live)+lent)/2, leastGarbage) && (free+lent < large || busyCores < atWork)
 }

@@ -35,11 +35,14 @@ func TestTheHeapAtMostDoublesHoweverLateGovernIs(t *testing.T) {
 
 func TestANodeAtWorkNeverStopsToGiveMuchMemoryBack(t *testing.T) {
 	for _, c := range []struct {
-		freeMiB uint64
-		cores   float64
-		want    bool
-	}{{50, 0.1, false}, {150, 2, true}, {1000, 2, false}, {1000, 0.1, true}} {
-		if got := givesBack(300<<20, c.freeMiB<<20, c.cores); got != c.want {
+		freeMiB, lentMiB uint64
+		cores            float64
+		want             bool
+	}{
+		{50, 0, 0.1, false}, {150, 0, 2, true}, {1000, 0, 2, false}, {1000, 0, 0.1, true},
+		{150, 600, 0.1, false}, {200, 100, 2, false}, {1000, 600, 0.1, true},
+	} {
+		if got := givesBack(300<<20, c.freeMiB<<20, c.lentMiB<<20, c.cores); got != c.want {
 			t.Errorf("%+v: %v", c, got)
 		}
 	}
@@ -56,8 +59,47 @@ func TestGarbageIsLentMemoryForClientsAndCrowdsOnlyAsFarAsThatIsSpare(t *testing
 		{10 << 10, 256, 64 << 30, 145 * mib}, {10 << 10, 20_000, 64 << 30, 120*mib + 3*live},
 		{10 << 10, 0, 80 * mib, 10 * mib}, {10 << 10, 20_000, 800 * mib, 100 * mib}, {10 << 10, 20_000, -mib, 0},
 	} {
-		if got := loan(live, c.clients, c.crowd, func() int64 { return c.spare }); got != c.want {
+		if got := (holdings{clients: c.clients, live: live, room: c.spare}).loan(c.crowd); got != c.want {
 			t.Errorf("%+v: it lends %d MiB", c, got/mib)
+		}
+	}
+}
+
+func TestALargeLoanFillsTheClientsAllowanceAndTakesNoPageOfACopy(t *testing.T) {
+	const mib, gib = 1 << 20, 1 << 30
+	for name, c := range map[string]struct {
+		slabs, crowd uint64
+		unmapped     int64
+		want         uint64
+	}{
+		"ample memory":            {200 * mib, 0, 16 * gib, 750 * mib},
+		"a crowd that fits in it": {200 * mib, 1024, 16 * gib, 750 * mib},
+		"a larger crowd":          {200 * mib, 20_000, 16 * gib, 1020 * mib},
+		"clients with many rows":  {2 * gib, 0, 16 * gib, 120 * mib},
+		"little beside copies":    {200 * mib, 0, 2 * gib, 256 * mib},
+		"copies that do not fit":  {200 * mib, 0, -gib, 120 * mib},
+	} {
+		h := holdings{clients: 10 << 10, live: 300 * mib, slabs: c.slabs, room: 32 * gib, unmapped: c.unmapped}
+		if got := h.loan(c.crowd); got != c.want {
+			t.Errorf("with %s, it lends %d MiB", name, got/mib)
+		}
+	}
+}
+
+// All begin together, and see the same spare memory. Each makes garbage at four times a busy node's rate.
+func TestManyNodesOfAMachineNeverTakeAllThatIsSpare(t *testing.T) {
+	const spare, garbageInReview = 4 << 30, 100 << 20
+	for _, nodes := range []uint64{1, 5, 20} {
+		var garbage, lent uint64
+		for range 100 {
+			left := spare - int64(nodes*garbage)
+			if left <= 0 {
+				t.Fatalf("%d nodes have taken all", nodes)
+			}
+			if due := (holdings{clients: 10_000, live: 300 << 20, room: left, unmapped: left}).loan(0); isStale(lent, due) {
+				lent = due
+			}
+			garbage = max(garbage, min(garbage+garbageInReview, lent))
 		}
 	}
 }

@@ -50,6 +50,7 @@ func Rush() {
 func Govern(ctx context.Context) {
 	slacken()
 	go keepHeapGathered(ctx)
+	go keepLoanCurrent(ctx)
 	// Setting GOMAXPROCS takes about 2 ms off the median wait. It is not the default because a node then used 0.96
 	// cores in place of 0.83. Set it if the node has its cores to itself. See journal/0172-fewer-cores.md.
 	if os.Getenv("GOMAXPROCS") != "" {
