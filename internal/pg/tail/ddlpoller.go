@@ -31,6 +31,7 @@ const (
 type ddlPoller struct {
 	conn     *pgx.Conn
 	gathered chan *segment // has room for one, to which gather goes on adding until it is taken
+	failure  error         // follows the last segment, once gathered is closed
 	messages row.Row       // that have been vouched for
 	restEnds time.Time
 	db       *pg.DB
@@ -46,10 +47,17 @@ type segment struct {
 	position uint64   // at which the last of those commits
 }
 
+// gather leaves Postgres's failure to decode a commit at its place in the stream, since an earlier commit may say why the Tail
+// must end. It returns the failure of a connection at once: next may be waiting for the same server.
 func (p *ddlPoller) gather(ctx context.Context, receive func() ([]byte, error)) error {
 	for {
 		message, err := receive()
-		if err != nil {
+		if failedToDecode(err) {
+			p.failure = err
+			close(p.gathered)
+			<-ctx.Done()
+			return ctx.Err()
+		} else if err != nil {
 			return err
 		}
 		var s *segment
@@ -83,6 +91,9 @@ func (p *ddlPoller) next(ctx context.Context, d *decoder) (message []byte, err e
 		case s = <-p.gathered:
 		case <-ctx.Done():
 			return nil, ctx.Err()
+		}
+		if s == nil {
+			return nil, p.failure
 		}
 		if len(s.xids) > 0 && p.standbys().Synchronous {
 			if err := p.outwaitHidden(ctx); err != nil {

@@ -51,15 +51,11 @@ func (t *Tail) newReader() *slotReader {
 	return r
 }
 
-const undefinedObject = "42704"
-
 func (r *slotReader) run() error {
 	for r.running.Err() == nil {
 		message, err := r.next()
 		if err == nil {
 			err = r.decode(message)
-		} else if r.second && pg.SQLState(err) == undefinedObject { // a change came between two epochs' publications
-			err = pg.Ended("its publication has been replaced")
 		}
 		if err != nil {
 			r.fence.await(r.running, r.progress.decoded.Load()) // so that the commits before the failure are given

@@ -1,9 +1,14 @@
 package tail_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"reflect"
+	"strings"
 	"testing"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
@@ -86,7 +91,7 @@ func TestSecondSlotGoesWithAnOwnerThatFallsSilent(t *testing.T) {
 	followSecond(f).Verify()
 }
 
-// Nothing but the new tailer knows that the epoch is over, and nothing is written while there is no publication.
+// Nothing but the new tailer knows that the epoch is over.
 func TestSecondTailStopsWhereItsEpochIsReplaced(t *testing.T) {
 	t.Parallel()
 	f := harness.Follow(t, pgtest.Database(t, harness.SimpleTable), harness.Tables("t"))
@@ -102,6 +107,46 @@ func TestSecondTailStopsWhereItsEpochIsReplaced(t *testing.T) {
 	}
 	f.Recopy()
 	f.Verify()
+}
+
+// heldQueries has each query that contains one of its keys wait until that channel is closed.
+type heldQueries map[string]chan struct{}
+
+func (h heldQueries) TraceQueryStart(ctx context.Context, _ *pgx.Conn, query pgx.TraceQueryStartData) context.Context {
+	for part, released := range h {
+		if strings.Contains(query.SQL, part) {
+			select {
+			case <-released:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return ctx
+}
+
+func (heldQueries) TraceQueryEnd(context.Context, *pgx.Conn, pgx.TraceQueryEndData) {}
+
+// Before 18, Postgres fails at the commit that drops the publication. A Tail that looks for migrations reads ahead, and so
+// meets that failure before it has decoded the epoch's end.
+func TestSecondTailDecodesItsEpochsEndBeforeALaterFailureOfItsStream(t *testing.T) {
+	t.Parallel()
+	f := followUntriggered(t, pgtest.Database(t))
+	vouching := make(chan struct{})
+	other := harness.New(t, f.URL, harness.Tables("m", "step"))
+	other.DB.Config.Tracer = heldQueries{"levada.vouch(": vouching, "coalesce(levada.drift(e), '')": nil}
+	second, err := other.Source.Second(f.Ctx, tail.Options{})
+	f.Must(err)
+	t.Cleanup(second.Close)
+	f.Tail.Close()
+	f.Exec("select pg_drop_replication_slot("+pg.SlotNameSQL+")", "delete from levada.mark")
+	f.Retail(tail.Options{})
+	f.AwaitSQL(fmt.Sprintf(`count(*) = 0 from pg_replication_slots join pg_stat_replication on pid = active_pid
+		where slot_name = %s and sent_lsn - '0/0' < %d`, pg.SecondNameSQL, f.Tail.Start()))
+	close(vouching)
+	for err == nil {
+		_, err = second.Next(f.Ctx)
+	}
+	f.WantError(err, pg.ErrEpochEnded, "replaced")
 }
 
 func TestSecondTailLeavesASlotForAFirstCopy(t *testing.T) {
