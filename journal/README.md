@@ -1037,3 +1037,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3400](3400-a-transport-is-judged-by-its-messages.md) A transport is judged by its messages
 - [3420](3420-a-record-against-every-promise.md) A record against every promise
 - [3580](3580-collecting-less-often.md) Collecting less often
+- [3520](3520-a-delay-ends-with-a-tick.md) A delay ends with a tick

@@ -305,8 +305,9 @@ func (in *instance) tick(t store.Tick) {
 	load.Covered = min(max(t.Time.Sub(t.Oldest), 0), in.config.Behind())
 	if !in.do(func(h *groups.Hub) {
 		patches, settling := in.patches.Note(h.Queue().Now, h.Stats.Patches), in.settling.Note(h.Queue().Now, h.Stats.Settling)
-		h.Pacer = pace.New(in.config.Delay, load, patches).Following(h.Pacer, h.Queue().Now)
-		in.tickGap.Store(int64(load.TickGap(settling / max(patches, 1))))
+		gap := load.TickGap(settling / max(patches, 1))
+		h.Pacer = pace.New(in.config.Delay, load, patches).Following(h.Pacer, h.Queue().Now, gap)
+		in.tickGap.Store(int64(gap))
 		h.Stage(t)
 	}) {
 		t.Snapshot.Release()

@@ -218,7 +218,7 @@ func (h *Hub) Poll() (next time.Duration) {
 	}
 	h.freeMemory()
 	h.registry.ReviewPayers()
-	next = h.round.poll(&h.queue, h.survey.poll(h, h.zones.poll(now, h.migrator.poll())))
+	next = h.round.poll(&h.queue, h.endIdleDelays, h.survey.poll(h, h.zones.poll(now, h.migrator.poll())))
 	return h.patchAlarms.Next(h.choreAlarms.Next(next))
 }
 

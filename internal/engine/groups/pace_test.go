@@ -92,6 +92,24 @@ func TestTheTimeOfARepairCountsTowardsTheDelay(t *testing.T) {
 	n.expect("current one hold after the commit", d.isCurrent(), true)
 }
 
+func TestADelayEndsWithTheLastTickThatFitsIntoIt(t *testing.T) {
+	const gap = 3 * busyHold / 10
+	n, d := nodeAtWork(t, 1)
+	n.changeOften(20)
+	n.wait(busyHold)
+	var current []bool
+	for _, id := range []int{0, 0, 0, 0, 0, 1, 1, 1} { // the client lacks notice 1
+		n.Pacer = n.Pacer.Following(n.Pacer, n.now(), gap)
+		before := d.patches
+		n.commit(n.op(row.Update, "notice", id, int(n.version)))
+		current = append(current, d.patches == before+1 && d.isCurrent())
+		before = d.patches
+		n.wait(gap)
+		n.expect("patches between two ticks", d.patches, before)
+	}
+	n.expect("the ticks that bring a patch", current, []bool{false, false, false, true, false, false, false, true})
+}
+
 func TestABurstIsNotDelayedButThoseThatFollowEachOtherAre(t *testing.T) {
 	const clients = 4096
 	n, _ := nodeAtWork(t, clients)
@@ -119,6 +137,7 @@ func TestEditsComeNoFasterThanAClientCanTakeTheirWholeRows(t *testing.T) {
 		n.wait(time.Second)
 		d.patches = 0
 		for i := range 30 {
+			n.Pacer = n.Pacer.Following(n.Pacer, n.now(), time.Second) // no tick ends a rest
 			put(row.Update, 1+i)
 			n.wait(4 * time.Millisecond)
 		}

@@ -31,9 +31,13 @@ const restForBurst = 50 * time.Millisecond
 
 func (r *round) begin(now time.Duration) { *r = round{passesLeft: 2, began: now, dueBy: now} }
 
-// poll ends the passes that are done. It returns when it has to be called again, or else a later time.
-func (r *round) poll(q *sched.Queue, later time.Duration) time.Duration {
+// poll ends the passes that are done, and calls repaired after the first. It returns when it has to be called again, or
+// else a later time.
+func (r *round) poll(q *sched.Queue, repaired func(), later time.Duration) time.Duration {
 	for r.passesLeft > 0 && (!q.HasDue(r.dueBy) || !q.HasUpkeep()) {
+		if r.passesLeft == 2 {
+			repaired()
+		}
 		if r.passesLeft, r.dueBy = r.passesLeft-1, q.Now; r.passesLeft == 0 {
 			r.restsUntil = q.Now + max((q.Now-r.began)/restShare, restForBurst*time.Duration(bit(q.Waiting(sched.Awaited) > 0)))
 		}
@@ -43,6 +47,18 @@ func (r *round) poll(q *sched.Queue, later time.Duration) time.Duration {
 		return later
 	}
 	return min(later, r.restsUntil)
+}
+
+// endIdleDelays queues the patches whose delays would end before the next tick. Nothing more can join them.
+func (h *Hub) endIdleDelays() {
+	for until := h.Pacer.NextTick(); ; {
+		g, ok := h.patchAlarms.Ring(until)
+		if !ok {
+			return
+		}
+		g.patcher.timer.endDelay(h.now())
+		g.patcher.enqueue() // which sets the alarm again if that was for something else
+	}
 }
 
 // WantsTick reports whether the last tick's round was over at the latest Poll. A tick that comes sooner only costs more.

@@ -38,6 +38,13 @@ func (t *patchTimer) dueBy(at time.Duration) {
 	}
 }
 
+// endDelay makes the changes of rows due as soon as the client can take them.
+func (t *patchTimer) endDelay(now time.Duration) {
+	if t.oldest != 0 {
+		t.dueBy(max(now, t.restsUntil))
+	}
+}
+
 // concerns notes a commit that the next patch should bring.
 func (t *patchTimer) concerns(arrived time.Duration) {
 	if t.oldest == 0 || arrived < t.oldest {

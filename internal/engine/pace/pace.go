@@ -2,7 +2,8 @@
 //
 // Waiting buys one thing: changes that come meanwhile share the tick, the patch and the frame. So the pacer makes a
 // change wait only if more are likely to come, and only for as long as the node's load makes that worth while. The time
-// counts from when the change reached the engine, so a repair that was slow is not followed by a whole delay.
+// counts from when the change reached the engine, so a repair that was slow is not followed by a whole delay. Changes
+// come only with ticks, so a delay ends with the last tick that fits into it.
 //
 // A Pacer has no clock or lock. It belongs to its hub.
 package pace
@@ -37,10 +38,11 @@ const (
 	// provenWait is a wait that a node with cores to spare does not cause.
 	provenWait = 500 * time.Millisecond
 
-	// A client is delayed if its changes are on average less than so many delays apart. Delaying the others too would save a
-	// twentieth of the frames, and double the median wait.
-	worthDelaying = 4
-	quiet         = time.Second // a longer time between two changes counts as this
+	// A client is delayed if its changes are on average less than so many delays apart: the fewer on a node that is
+	// just at work, and the more from halfFull on. Those between are a seventh of the wait, and save 3% of the frames.
+	worthWithRoom, worthWithout, halfFull = 2, 4, 0.5
+
+	quiet = time.Second // a longer time between two changes counts as this
 )
 
 // Load is how short of time a node is.
@@ -79,6 +81,8 @@ type Pacer struct {
 	covered time.Duration // as in a Load
 	// Changes that arrived before this have had most of their delay in the log, as behind a large commit.
 	waitedOut time.Duration
+	// When the present tick came, and the earliest that the next may have been repaired.
+	tick, nextTick time.Duration
 }
 
 // New returns the pacer for a load, and for so many patches a second.
@@ -93,16 +97,23 @@ func New(budget time.Duration, l Load, patches float64) Pacer {
 		work = max(work, min(ramp(l.FirstWait.Seconds(), 0, provenWait.Seconds()), saving))
 		delay, crowd = max(delay, times(crowdDelay, work)), times(crowdDelay, work) > budget
 	}
-	return Pacer{delay: delay, within: worthDelaying*delay + times(quiet, link), crowd: crowd, covered: l.Covered}
+	worth := worthWithRoom + (worthWithout-worthWithRoom)*ramp(max(l.Cores, l.Link), atWork, halfFull)
+	return Pacer{delay: delay, within: times(delay, worth) + times(quiet, link), crowd: crowd, covered: l.Covered}
 }
 
-// Following returns the pacer for a tick that arrives now. The repairs of an earlier one may be still to come.
-func (p Pacer) Following(last Pacer, now time.Duration) Pacer {
+// Following returns the pacer for a tick that arrives now, and is followed by a gap. The repairs of an earlier one may
+// be still to come.
+func (p Pacer) Following(last Pacer, now, gap time.Duration) Pacer {
+	gap = min(gap, 2*(now-last.tick)) // ticks keep no gap beside large commits
+	p.tick, p.nextTick = now, now+gap+Beat/2
 	if p.waitedOut = last.waitedOut; p.covered-longestGap > p.delay/2 {
 		p.waitedOut = now + 1
 	}
 	return p
 }
+
+// NextTick returns the time before which no delay can gain a change, once the present tick's views have been repaired.
+func (p Pacer) NextTick() time.Duration { return p.nextTick }
 
 // Delay returns for how long a change is now delayed at most.
 func (p Pacer) Delay() time.Duration { return p.delay }

@@ -95,6 +95,8 @@ func TestChangesAreDelayedOnlyWhereThatMergesMany(t *testing.T) {
 		least, most float64
 	}{
 		"thirty a second":                {atWork, 33 * time.Millisecond, 0.99, 1},
+		"three a second":                 {atWork, 333 * time.Millisecond, 0.7, 1},
+		"three a second, with room":      {New(DefaultBudget, Load{Cores: 0.2}, 20_000), 333 * time.Millisecond, 0, 0.2},
 		"one in two seconds":             {atWork, 2 * time.Second, 0, 0.02},
 		"a hundred a second, while idle": {New(DefaultBudget, Load{}, 20_000), 10 * time.Millisecond, 0, 0},
 		"one client, beside other work":  {New(DefaultBudget, Load{Cores: 1}, float64(time.Second/Beat)), Beat, 0, 0},
@@ -140,8 +142,8 @@ func TestTheWaitForATickCountsAsPartOfTheDelay(t *testing.T) {
 
 func TestChangesThatWaitedBehindALargeCommitAreNotDelayedOnceALaterTickHasCome(t *testing.T) {
 	const stalled, next = time.Second, time.Second + 25*time.Millisecond
-	p := New(DefaultBudget, Load{Cores: 1, Covered: 300 * time.Millisecond}, 20_000).Following(Pacer{}, stalled)
-	p = New(DefaultBudget, Load{Cores: 1}, 20_000).Following(p, next)
+	p := New(DefaultBudget, Load{Cores: 1, Covered: 300 * time.Millisecond}, 20_000).Following(Pacer{}, stalled, longestGap)
+	p = New(DefaultBudget, Load{Cores: 1}, 20_000).Following(p, next, longestGap)
 	if p.Unhurried(stalled) != stalled || p.Unhurried(next) != next+DefaultBudget {
 		t.Errorf("the two ticks' changes are due at %v and %v", p.Unhurried(stalled), p.Unhurried(next))
 	}
