@@ -2,6 +2,7 @@ package watch
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,6 +30,20 @@ type pulse struct {
 	Lost  []string `json:"lost,omitempty"`  // those that it has ceased to hear of
 }
 
+// latestPulse is decoded only when it differs from the one before, which is rare.
+type latestPulse struct {
+	pulse
+	line []byte
+}
+
+func (p *latestPulse) read(line []byte) error {
+	if len(line) > 0 && bytes.Equal(line, p.line) {
+		return nil
+	}
+	*p = latestPulse{line: bytes.Clone(line)}
+	return json.Unmarshal(line, &p.pulse)
+}
+
 // ServeHTTP sends pulses to a node that knows this one's id, for as long as that listens.
 func (w *Watcher) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 	defer w.streams.Add(-1)
@@ -41,10 +56,17 @@ func (w *Watcher) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(out)
 	for w.ctx.Err() == nil {
 		_ = control.SetWriteDeadline(time.Now().Add(w.pulses(redialPulses))) // without one, the write fails later
-		if _, err := out.Write(*w.pulse.Load()); err != nil || control.Flush() != nil || !clock.Sleep(r.Context(), gap) {
+		_, err := out.Write(*w.pulse.Load())
+		if err != nil || control.Flush() != nil || !clock.Sleep(r.Context(), untilNext(gap)) {
 			return
 		}
 	}
+}
+
+// untilNext returns the time to the clock's next multiple of a gap. All of a node's streams then wake it together, and
+// so do all the pulses that it hears, if the machines' clocks agree. Waking costs more than a pulse does.
+func untilNext(gap time.Duration) time.Duration {
+	return gap - time.Duration(time.Now().UnixNano())%gap
 }
 
 // redialPulses is how long a connection may be silent. TCP's own retries grow ever rarer, and outlast a partition by far.
@@ -79,13 +101,13 @@ func (w *Watcher) stream(ctx context.Context, p *Peer, url string) (heard bool) 
 		return false
 	}
 	defer response.Body.Close()
+	var said latestPulse
 	for lines := bufio.NewScanner(response.Body); response.StatusCode == http.StatusOK && lines.Scan(); heard = true {
-		var said pulse
-		if json.Unmarshal(lines.Bytes(), &said) != nil {
+		if said.read(lines.Bytes()) != nil {
 			break
 		}
 		patience.Reset(w.pulses(redialPulses))
-		w.take(p, said, conn)
+		w.take(p, said.pulse, conn)
 	}
 	return heard
 }

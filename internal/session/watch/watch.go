@@ -280,6 +280,8 @@ func (w *Watcher) say() {
 		}
 	}
 	w.mu.Unlock()
+	slices.Sort(said.Hears) // so that listeners can tell that nothing has changed
+	slices.Sort(said.Lost)
 	text, _ := json.Marshal(said) // cannot fail
 	w.pulse.Store(new(append(text, '\n')))
 }

@@ -292,3 +292,22 @@ func TestSparesGoToAnotherMachineWhenThereIsRoomAndNoCrowd(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAPulseThatSaysSomethingNewIsDecoded(t *testing.T) {
+	simulated(t, "a1 b1 c1 d1 e1", func(t *testing.T, c *cluster) {
+		w, first := c.nodes["a1"], *c.nodes["a1"].pulse.Load()
+		for range 20 {
+			if w.say(); !slices.Equal(*w.pulse.Load(), first) {
+				t.Fatalf("%s was followed by %s", first, *w.pulse.Load())
+			}
+		}
+	})
+	var said latestPulse
+	late := []byte(`{"late":true,"hears":["a1"]}`)
+	if allocs := testing.AllocsPerRun(1000, func() { _ = said.read(late) }); allocs > 0 || !said.Late {
+		t.Errorf("a repeated pulse takes %v allocations, and says %+v", allocs, said.pulse)
+	}
+	if err := said.read([]byte(`{}`)); err != nil || said.Late || len(said.Hears) > 0 {
+		t.Errorf("the next says %+v (%v)", said.pulse, err)
+	}
+}

@@ -19,6 +19,9 @@ func Fit(bytes int) int { return fit(bytes, memoryAtStart()) }
 
 var memoryAtStart = sync.OnceValue(Memory)
 
+// KnowsMemory reports whether the system tells of it, and costs nothing.
+func KnowsMemory() bool { return memoryAtStart() > 0 }
+
 func fit(bytes int, memory int64) int {
 	const ample, least = 2 << 10, 128 // MiB
 	if memory == 0 {

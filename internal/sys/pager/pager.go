@@ -51,7 +51,7 @@ func New(budget int64) *Pager {
 // Review suits the budget to the machine, and returns once it is kept. It should be called about once a second.
 func (p *Pager) Review() {
 	budget := p.fixed
-	if budget == 0 && mapped.Memory() == 0 {
+	if budget == 0 && !mapped.KnowsMemory() {
 		budget = math.MaxInt64
 	} else if budget == 0 {
 		budget = max(mapped.Room()/8*7, LeastBudget) // the rest is for the heap to grow into until the next review
