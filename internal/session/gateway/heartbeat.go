@@ -144,8 +144,11 @@ func (l *heartbeatLoop) beat(c *session) {
 	c.sendHeartbeat()
 }
 
-func (c *session) sendHeartbeat() {
-	if c.socket.SendHeartbeat(c.behind(), c.reader.input.doing.Load() == listening, c.mayRest()) {
+func (c *session) sendHeartbeat() { c.beat(c.reader.input.doing.Load() == listening) }
+
+// beat takes whether the node would hear the client's next message at once.
+func (c *session) beat(listens bool) {
+	if c.socket.SendHeartbeat(c.behind(), listens, c.mayRest()) {
 		c.server.counters.beats.Add(1)
 	}
 }

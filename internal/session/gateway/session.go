@@ -253,7 +253,7 @@ func (c *session) handle(text []byte, heard time.Time) error {
 	case *protocol.Ask:
 		c.reader.confirm()
 	case *protocol.Watched:
-		c.cover.Answer(c.server.spares.watcher.Peer(m.By))
+		c.takeWatcher(m.By)
 	case *protocol.Ping:
 		c.sendHeartbeat()
 	case *protocol.Compare:

@@ -195,6 +195,13 @@ func (s *socket) Evict() {
 	s.Close(nil)
 }
 
+// takeWatcher begins the rest at once. The heartbeat would otherwise come with only 600 ms in hand, which one lost packet can use up.
+func (c *session) takeWatcher(id string) {
+	if c.cover.Answer(c.server.spares.watcher.Peer(id)); c.cover.Watched() && !c.reader.input.buffered() {
+		c.beat(true)
+	}
+}
+
 // mayRest returns how long the socket may be silent while its client is not in use, or 0 if it needs quick heartbeats. Those
 // serve only to go elsewhere sooner.
 func (c *session) mayRest() time.Duration {

@@ -163,7 +163,7 @@ func TestAWatchedClientRestsUntilItSpeaksOrItsWatcherDies(t *testing.T) {
 			}
 		}
 		p.send(&protocol.Watched{By: "peer"})
-		want(9000, 1400*time.Millisecond)
+		want(9000, 0)
 		want(9000, 9*time.Second)
 		g.Socket.SendPatch(patchtest.Of(1, 0, 1), false)
 		p.frame()
@@ -179,6 +179,36 @@ func TestAWatchedClientRestsUntilItSpeaksOrItsWatcherDies(t *testing.T) {
 		want(3000, 1800*time.Millisecond) // with no other node, it needs no quick heartbeats either
 		if time.Sleep(time.Minute); r.Stats()["spares_invited"] != 1 {
 			t.Errorf("with no node to go to: %v", r.Stats())
+		}
+	})
+}
+
+// A quick heartbeat has little time in hand, so a bad second on the link would cost the client its socket.
+func TestANewClientRestsBeforeItNeedsAQuickHeartbeat(t *testing.T) {
+	watching(t, func(t *testing.T, r *rig, _ func()) {
+		var first *protocol.Beat
+		took := elapsed(func() {
+			p, _ := r.invited(1)
+			p.send(&protocol.Watched{By: "peer"})
+			first = expect[*protocol.Beat](p)
+		})
+		if took < 500*time.Millisecond || took > 800*time.Millisecond || first.RestMS == 0 {
+			t.Errorf("after %v came %+v", took, first)
+		}
+	})
+}
+
+func TestAClientWhoseSpareWasClosedIsInvitedBeforeItNeedsAQuickHeartbeat(t *testing.T) {
+	watching(t, func(t *testing.T, r *rig, _ func()) {
+		p, _ := r.invited(1)
+		p.send(&protocol.Watched{By: "peer"})
+		expect[*protocol.Beat](p)
+		p.send(&protocol.Watched{})
+		if took := elapsed(func() { skipTo[*protocol.Invite](p) }); took > 1300*time.Millisecond {
+			t.Errorf("it was invited after %v", took)
+		}
+		if took := elapsed(func() { skipTo[*protocol.Invite](p) }); took < 3*time.Second {
+			t.Errorf("its dial had only %v", took)
 		}
 	})
 }

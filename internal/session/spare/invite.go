@@ -15,8 +15,8 @@ const (
 	// So many may be unanswered. On a slow network, more handshakes at once would look like a crowd.
 	mostUnanswered, answerTime = 32, time.Second
 
-	// A client is first invited after half a beat, so that one which leaves at once costs nothing. The pause doubles with each
-	// invitation, up to mostDoublings times, and starts anew once a spare has lasted for provenBeats.
+	// The pause before an invitation doubles with each, up to mostDoublings times, and starts anew once a spare has
+	// lasted for provenBeats.
 	mostDoublings, provenBeats = 9, 20
 )
 
@@ -26,6 +26,17 @@ type Cover struct {
 	since      atomic.Int64 // the uptime of its last change, or of the last invitation
 	tries      atomic.Int32
 	unanswered atomic.Bool
+	doubtful   atomic.Bool // the last invitation has brought no spare, or its node has fallen silent
+}
+
+// pause returns how long after its last change the client is to be invited. It is most often so short that the client
+// needs no quick heartbeat meanwhile, but one that leaves at once still costs nothing.
+func (c *Cover) pause(beat time.Duration) time.Duration {
+	first := beat / 6
+	if c.doubtful.Load() {
+		first = beat / 2 // a dial may be under way, or a crowd about to come
+	}
+	return first << min(c.tries.Load(), mostDoublings)
 }
 
 // Begin lets the client be invited.
@@ -38,7 +49,9 @@ func (c *Cover) Begun() bool { return c.since.Load() != 0 }
 func (c *Cover) Answer(by *watch.Peer) {
 	if c.Begun() {
 		c.Begin()
-		c.by.Store(by)
+		if c.by.Store(by); by != nil {
+			c.doubtful.Store(false)
+		}
 		c.unanswered.Store(false)
 	}
 }
@@ -96,9 +109,10 @@ func (in *Inviter[C]) review(all []C) (due []C) {
 		case by != nil:
 			if c.by.CompareAndSwap(by, nil) {
 				c.Begin()
+				c.doubtful.Store(true)
 				client.Rouse()
 			}
-		case now-since >= in.Beat/2<<min(c.tries.Load(), mostDoublings):
+		case now-since >= c.pause(in.Beat):
 			due = append(due, client)
 		}
 	}
@@ -113,9 +127,12 @@ func (in *Inviter[C]) invite(ctx context.Context, client C) {
 			return
 		}
 	}
+	wasDoubtful := c.doubtful.Swap(true) // first, since the answer can come at once
 	if c.unanswered.Store(true); client.Invite() {
 		c.Begin()
 		c.tries.Add(1)
 		*oldest, in.sent = c, in.sent+1
+	} else {
+		c.doubtful.Store(wasDoubtful)
 	}
 }
