@@ -78,9 +78,28 @@ type renewable struct {
 	pair     *tls.Certificate
 	modified [2]time.Time // the files, when they were last read
 	failedAt time.Time    // zero unless that failed, which can be mended without modifying them, as by chown
+	paidTo   time.Time    // until when the looks at the files have used up their rate
+}
+
+// While handshakes are many, one in each lookGap looks at the files. Otherwise each does.
+const lookGap, looksAtOnce = 200 * time.Millisecond, 8
+
+// lately returns nil if it is time to look at the files.
+func (r *renewable) lately() *tls.Certificate {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	owed := max(time.Until(r.paidTo), 0)
+	if owed > looksAtOnce*lookGap {
+		return r.pair
+	}
+	r.paidTo = time.Now().Add(owed + lookGap)
+	return nil
 }
 
 func (r *renewable) latest(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	if pair := r.lately(); pair != nil {
+		return pair, nil
+	}
 	var modified [2]time.Time
 	for i, name := range []string{r.cert, r.key} {
 		if info, err := os.Stat(name); err == nil {

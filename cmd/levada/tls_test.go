@@ -43,3 +43,18 @@ func TestARenewedCertificateThatCouldNotBeReadIsTriedAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestManyHandshakesShareALookAtTheCertificatesFiles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, looks := &renewable{pair: new(tls.Certificate)}, 0
+		const span, gap = 10 * time.Second, time.Millisecond
+		for range span / gap {
+			if time.Sleep(gap); r.lately() == nil {
+				looks++
+			}
+		}
+		if least := int(span / lookGap); looks < least || looks > least+looksAtOnce+1 {
+			t.Errorf("%d handshakes looked at the files %d times", span/gap, looks)
+		}
+	})
+}

@@ -77,6 +77,13 @@ func (s *Conn) ReadNow(fd uintptr, into []byte) (n int, ready bool) {
 	return readNow(fd, into)
 }
 
+// EndReading is the reader's last call. It gives back the buffer that TLS may still have.
+func (s *Conn) EndReading() {
+	if s.tls != nil && s.tls.lent != nil {
+		s.tls.dropReadBuffers()
+	}
+}
+
 // InputWaits reports whether the kernel has bytes that nobody has read.
 func (s *Conn) InputWaits() bool { return unread.Waits(s.tcp) }
 

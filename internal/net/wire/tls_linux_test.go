@@ -59,6 +59,20 @@ func TestAnIdleSocketKeepsNoReadBufferOfTLS(t *testing.T) {
 	}
 }
 
+func TestASocketThatEndsGivesItsReadBufferBack(t *testing.T) {
+	s, client := secured(t)
+	must(t, s.Raw().Control(func(fd uintptr) { s.ReadNow(fd, make([]byte, ReadBytes)) })) // ends the handshake's own
+	must(t, client.Close())
+	must(t, s.Raw().Read(func(fd uintptr) bool {
+		_, ready := s.ReadNow(fd, make([]byte, ReadBytes))
+		return ready
+	}))
+	had := s.tls.lent != nil
+	if s.EndReading(); !had || s.tls.lent != nil || tlsRecords(s.tls.conn).Cap() > 0 {
+		t.Errorf("it had a buffer: %v; it still has one: %v", had, s.tls.lent != nil)
+	}
+}
+
 func TestTheFootprintOfATLSSocketReachesItsCipher(t *testing.T) {
 	if s, _ := secured(t); slices.Contains(s.footprint[:], 0) {
 		t.Errorf("net or crypto/tls has changed its private fields, so mend footprint.go: %x", s.footprint)

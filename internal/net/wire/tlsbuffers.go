@@ -50,13 +50,16 @@ func (c *tlsTransport) releaseReadBuffers() {
 	if tlsRecords == nil || tlsPlaintext == nil || tlsHandshake == nil {
 		return
 	}
-	records, plaintext, handshake := tlsRecords(c.conn), tlsPlaintext(c.conn), tlsHandshake(c.conn)
-	if records.Len()+plaintext.Len()+handshake.Len() == 0 {
-		*records, *handshake = bytes.Buffer{}, bytes.Buffer{}
-		plaintext.Reset(nil)
-		if c.lent != nil {
-			readBuffers.Put(c.lent)
-			c.lent = nil
-		}
+	if tlsRecords(c.conn).Len()+tlsPlaintext(c.conn).Len()+tlsHandshake(c.conn).Len() == 0 {
+		c.dropReadBuffers()
+	}
+}
+
+func (c *tlsTransport) dropReadBuffers() {
+	*tlsRecords(c.conn), *tlsHandshake(c.conn) = bytes.Buffer{}, bytes.Buffer{}
+	tlsPlaintext(c.conn).Reset(nil)
+	if c.lent != nil {
+		readBuffers.Put(c.lent)
+		c.lent = nil
 	}
 }

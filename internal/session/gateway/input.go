@@ -122,6 +122,12 @@ func (in *input) release() {
 	in.buffer, in.unread = nil, nil
 }
 
+// close gives back the buffers, whatever they hold. Nothing may be read afterwards.
+func (in *input) close() {
+	in.release()
+	in.socket.Conn.EndReading()
+}
+
 func (in *input) readConn() {
 	if in.buffer == nil {
 		in.buffer = inputPool.Get().(*[wire.ReadBytes]byte)

@@ -161,7 +161,7 @@ func (s *Server) connect(r *http.Request, identified bool) (Pipe, error) {
 		}
 		return refusal
 	}
-	go c.start(func() error { return c.arrive(serial, h) })
+	c.start(func() error { return c.arrive(serial, h) })
 	return clientEnd{theirs, s.connLimiter, user, conn}, nil
 }
 

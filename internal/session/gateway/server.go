@@ -59,6 +59,7 @@ type Server struct {
 	heartbeats  heartbeatPlan
 	load        load.Meter
 	poller      *wire.Poller // nil where there is none
+	warm        warmPool
 	counters    counters
 	digests     latestDigests
 	claims      claimMonitor
@@ -104,6 +105,7 @@ func New(cfg Config) *Server {
 	writes := float64(cfg.Limits.WritesPerSecond)
 	s.pools.reading.rate, s.pools.writing.rate, s.pools.skimming.rate = pooledReading, rate{writes, writes}, skimming
 	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.warm.work, s.warm.closed = make(chan func()), s.ctx.Done()
 	s.unfit.Store(new(string))
 	s.punctuality.notedAt.Store(int64(uptime()))
 	s.heartbeats = newHeartbeatPlan(cfg)
@@ -249,9 +251,9 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	}
 	if serial := s.accepted.Add(1); watched == nil {
 		c.dialed = tcpOf(conn).Waited
-		go c.start(func() error { return c.arrive(serial, c.newHandshake(early)) })
+		c.start(func() error { return c.arrive(serial, c.newHandshake(early)) })
 	} else {
-		go c.start(func() error { return c.keep(watched) })
+		c.start(func() error { return c.keep(watched) })
 	}
 }
 

@@ -80,15 +80,20 @@ func (c *session) arrive(serial uint64, h *handshake) error {
 	return nil
 }
 
-// start takes what the socket does before it first waits for its client.
-func (c *session) start(open func() error) {
+// start takes what the socket does before it first waits for its client. It never blocks.
+func (c *session) start(open func() error) { c.server.warm.run(func() { c.begin(open) }) }
+
+func (c *session) begin(open func() error) {
 	if err := c.guard(open); err != nil {
 		c.end(err)
 		return
 	}
 	c.reader.share.release()
-	c.polled = c.server.poller != nil && c.server.poller.Add(&c.socket.Conn, &c.socket)
-	go c.run() // on a new stack, since the hello has grown this one
+	if c.polled = c.server.poller != nil && c.server.poller.Add(&c.socket.Conn, &c.socket); c.polled {
+		c.run()
+	} else {
+		go c.run() // it keeps its stack, and the hello has grown this one
+	}
 }
 
 // run handles messages until the socket closes, or until it has to wait and the poller can do that instead.
@@ -322,6 +327,7 @@ func (c *session) end(cause error) {
 	if c.polled {
 		c.server.poller.Remove(&c.socket.Conn, &c.socket)
 	}
+	c.reader.input.close()
 	c.socket.HangUp(c.server.cfg.patience.linger)
 	c.server.sessions.remove(c, c.credentials.account())
 	c.server.running.Done()

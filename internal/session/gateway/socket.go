@@ -90,7 +90,7 @@ func (s *socket) Wake() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.parked != nil {
-		runWarm(s.parked)
+		s.session.server.warm.run(s.parked)
 		s.parked = nil
 	}
 }

@@ -5,29 +5,37 @@ import "sync/atomic"
 // mostWarm bounds the goroutines that wait for a session to run.
 const mostWarm = 16
 
-// A new goroutine has to grow its stack several times to parse and compile a query, so a few old ones are kept.
-var (
-	warmWork = make(chan func())
-	warm     atomic.Int32
-)
+// warmPool keeps a few old goroutines, since a new one has to grow its stack several times to check a token or to parse a
+// query. Any goroutine may use it.
+type warmPool struct {
+	work    chan func()
+	closed  <-chan struct{}
+	waiting atomic.Int32
+}
 
-// runWarm is a go statement that prefers one of those. It never blocks.
-func runWarm(f func()) {
+// run is a go statement that prefers one of those. It never blocks.
+func (p *warmPool) run(f func()) {
 	select {
-	case warmWork <- f:
+	case p.work <- f:
 	default:
-		go stayWarm(f)
+		go p.stay(f)
 	}
 }
 
-func stayWarm(f func()) {
-	for {
+func (p *warmPool) stay(f func()) {
+	for ; f != nil; f = p.next() {
 		f()
-		if warm.Add(1) > mostWarm {
-			warm.Add(-1)
-			return
-		}
-		f = <-warmWork
-		warm.Add(-1)
 	}
+}
+
+// next returns nil if the goroutine is not needed.
+func (p *warmPool) next() (f func()) {
+	defer p.waiting.Add(-1)
+	if p.waiting.Add(1) <= mostWarm {
+		select {
+		case f = <-p.work:
+		case <-p.closed:
+		}
+	}
+	return f
 }
