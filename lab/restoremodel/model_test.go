@@ -15,15 +15,16 @@ var (
 
 var large = budget{
 	inserts: 2, writes: 3, images: 2, faults: 4, retries: 3, rotations: 1, deviceCopies: 1, pauses: 1, idleEnds: 1,
-	secondTailer: true, secondTab: true,
+	overlaps: 4, heartbeats: 2, secondTailer: true, secondTab: true, quietLines: true,
 }
 
 func TestNoShortHistoryBreaksAPromise(t *testing.T) {
 	for name, b := range map[string]budget{
-		"one tailer and tab": {inserts: 1, retries: 1},
-		"two tailers":        {secondTailer: true},
-		"two tabs":           {inserts: 1, secondTab: true},
-		"a pause":            {pauses: 1},
+		"one tailer and tab":  {inserts: 1, retries: 1},
+		"two tailers":         {secondTailer: true},
+		"two tabs":            {inserts: 1, secondTab: true},
+		"fences that overlap": {overlaps: 2},
+		"a pause":             {pauses: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -80,6 +81,19 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			"dump; app inserts; decode; restore the whole dump; deliver; patch; queue an insert; levada resume; app inserts; sync; run write 0"},
 		{"the second tailer fences too", secondTailerDoesNotFence,
 			"second decodes; second delivers; patch; queue an insert; run write 0"},
+		{"a move is awaited", moveIsEnough,
+			"decode; fence a moves; patch; queue an insert; crash before the flush; sync; run write 0"},
+		{"a wait covers no later move", anyWaitCoversAllMoves,
+			"decode; fence a moves; app inserts; decode; fence b moves; fence a is awaited; patch; queue an insert; " +
+				"fail over to the awaited standby; sync; run write 0"},
+		{"a wait that fails covers nothing", failedWaitPasses,
+			"decode; fence a moves; fence a fails; patch; queue an insert; fail over to the awaited standby; sync; run write 0"},
+		{"a fence that was overtaken names nothing", lateWaitRenames,
+			"sync; back up the files; heartbeat; decode; fence a moves; app inserts; decode; fence b moves; fence b is awaited; " +
+				"fence a is awaited; patch; queue an insert; swap in the files; sync; run write 0"},
+		{"a later login must prove its server", laterLoginIsTrusted,
+			"snapshot the machine; decode; fence a moves; app inserts; decode; line ends behind a fence; " +
+				"resume Postgres's machine; deliver; patch; queue an insert; run write 0"},
 		{"a node tests its copy", nodeTrustsItsCopy,
 			"back up the files; app inserts; sync; swap in the files; app inserts; sync; queue an insert; run write 0"},
 		{"a mixed restore starts a generation", noGeneration,

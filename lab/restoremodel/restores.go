@@ -65,6 +65,10 @@ func (w *world) faults(es *events) {
 		})
 	}
 	fault(true, false, "crash", func(w *world) { w.restart(true) })
+	fault(w.moves > w.awaited, false, "crash before the flush", func(w *world) {
+		w.db.fence = w.standby.fence
+		w.restart(true)
+	})
 	fault(true, false, "fail over to the awaited standby", func(w *world) {
 		w.db = w.standby
 		w.db.broken, w.db.mixed = false, false // as after a restore of only rows, which leaves the seal whole
@@ -80,7 +84,11 @@ func (w *world) faults(es *events) {
 			d.commits, d.rows, d.inTable, d.inAudit, d.limbo = m.db.commits, m.db.rows, m.db.inTable, m.db.inAudit, 0
 		}
 		restore(m.kind == files, "swap in the files", func(w *world) { swap(w); w.restart(true) })
-		restore(m.kind == machine, "resume Postgres's machine", func(w *world) { swap(w); w.restart(false) })
+		restore(m.kind == machine, "resume Postgres's machine", func(w *world) {
+			if swap(w); w.flaw != laterLoginIsTrusted { // the tailers' connections are dead, and no new one is let in
+				w.restart(false)
+			}
+		})
 		restore(m.kind == machine, "resume the whole machine", func(w *world) {
 			w.tailers, w.node = m.tailers, m.node
 			if swap(w); w.flaw != clockGoesBackToo { // the clock shows that the lines are too old

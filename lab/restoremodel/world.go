@@ -1,6 +1,7 @@
 // Package restoremodel is a model of the rules by which a write is run or held: the fence, the line and the generation.
 //
-// It has one device with two tabs, one node, two tailers, and a Postgres that crashes, fails over, and is restored in every way.
+// It has one device with two tabs, one node, two tailers whose fences overlap, and a Postgres that crashes, fails over,
+// and is restored in every way.
 // Its tests check that no write runs on a past that Postgres has lost, reaches another row or is applied twice, and that no
 // harmless fault holds one. They also leave out each rule in turn, which must break one of those promises.
 //
@@ -25,6 +26,11 @@ const (
 	fenceIgnoresVisibility
 	fenceIgnoresSeal
 	secondTailerDoesNotFence
+	moveIsEnough
+	anyWaitCoversAllMoves
+	failedWaitPasses
+	lateWaitRenames
+	laterLoginIsTrusted
 	nodeTrustsItsCopy
 	noGeneration
 	endNotAwaited
@@ -45,7 +51,13 @@ const (
 	clockGoesBackToo // not a rule, but the hole that is left
 )
 
-type basis struct{ generation, line, version uint8 }
+type basis struct {
+	generation, line, version uint8
+	lastChange                change // only while nothing but heartbeats has followed it
+}
+
+// change names a commit that is more than a heartbeat, by the line that first fenced it.
+type change struct{ line, version uint8 }
 
 // view is what one commit shows.
 type view struct {
@@ -90,6 +102,18 @@ func (d *database) has(b basis) bool {
 	return b.generation == d.generation && d.fence[b.line] > b.version
 }
 
+// hasChanges is the weaker question that is enough for a write.
+func (d *database) hasChanges(b basis) bool {
+	return d.has(b) || d.has(basis{generation: b.generation, line: b.lastChange.line, version: b.lastChange.version})
+}
+
+// move is a fence whose row Postgres shows, and may yet lose.
+type move struct {
+	number uint8 // in the order of the WAL, from 1
+	wal    database
+	covers replica
+}
+
 type tailer struct {
 	line       uint8 // 0 if it has stopped
 	generation uint8
@@ -97,6 +121,10 @@ type tailer struct {
 	owed       uint8 // only for fenceAfterDelivery
 	batch      view
 	full       bool
+	underWay   [2]move // each on a connection of its own
+	passed     uint8   // the number of the latest move that it has delivered
+	lastChange change
+	changes    uint32 // the commits up to lastChange
 }
 
 type replica struct {
@@ -160,7 +188,8 @@ type image struct {
 // budget bounds a history.
 type budget struct {
 	inserts, writes, images, faults, retries, rotations, deviceCopies, pauses, idleEnds uint8
-	secondTailer, secondTab                                                             bool
+	overlaps, heartbeats                                                                uint8
+	secondTailer, secondTab, quietLines                                                 bool
 }
 
 type world struct {
@@ -172,6 +201,7 @@ type world struct {
 	hasDeviceBackup bool
 	images          [2]image
 	commit, name    uint8
+	moves, awaited  uint8 // how many have been made, and how many of those the standby has
 	left            budget
 	lossy           bool // something has happened after which a write may be held
 }
