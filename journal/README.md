@@ -1036,5 +1036,6 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3381](3381-a-slice-ends-by-the-clock.md) A slice ends by the clock
 - [3400](3400-a-transport-is-judged-by-its-messages.md) A transport is judged by its messages
 - [3420](3420-a-record-against-every-promise.md) A record against every promise
+- [3500](3500-moves-in-turn-waits-at-once.md) Fences move in turn, and wait at once
 - [3580](3580-collecting-less-often.md) Collecting less often
 - [3520](3520-a-delay-ends-with-a-tick.md) A delay ends with a tick

@@ -66,18 +66,33 @@ func (c *Committer) Send(ctx context.Context, batch *pgx.Batch) error {
 	return cmp.Or(err, c.warned)
 }
 
+// Pipeline is for a caller that needs some results before the rest. It must ask Warned after the last.
+func (c *Committer) Pipeline(ctx context.Context) *pgconn.Pipeline {
+	c.warned = nil
+	return c.Conn.PgConn().StartPipeline(ctx)
+}
+
+// Warned fails unless each commit of the last pipeline has waited for the standbys.
+func (c *Committer) Warned() error { return c.warned }
+
 // AskForStandbys finds whether commits wait for synchronous standbys, and fails if a tailer could count as one.
 func AskForStandbys(batch *pgx.Batch, synchronous *bool) {
 	batch.Queue("select current_setting('synchronous_standby_names')").QueryRow(func(r pgx.Row) error {
 		var names string
-		if err := r.Scan(&names); err != nil {
-			return err
-		} else if CountsAsStandby(names) {
-			return SetupError(StandbyProblem(names))
+		err := r.Scan(&names)
+		if err == nil {
+			*synchronous, err = NamesStandbys(names)
 		}
-		*synchronous = names != ""
-		return nil
+		return err
 	})
+}
+
+// NamesStandbys is AskForStandbys for a caller that has read synchronous_standby_names.
+func NamesStandbys(names string) (bool, error) {
+	if CountsAsStandby(names) {
+		return false, SetupError(StandbyProblem(names))
+	}
+	return names != "", nil
 }
 
 func CheckStandbyNames(ctx context.Context, conn *pgx.Conn) error {

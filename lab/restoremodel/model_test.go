@@ -87,10 +87,11 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			"decode; fence a moves; app inserts; decode; fence b moves; fence a is awaited; patch; queue an insert; " +
 				"fail over to the awaited standby; sync; run write 0"},
 		{"a wait that fails covers nothing", failedWaitPasses,
-			"decode; fence a moves; fence a fails; patch; queue an insert; fail over to the awaited standby; sync; run write 0"},
+			"decode; fence a moves; fence a fails; patch; queue an insert; " +
+				"fail over to the awaited standby; sync; run write 0"},
 		{"a fence that was overtaken names nothing", lateWaitRenames,
-			"sync; back up the files; heartbeat; decode; fence a moves; app inserts; decode; fence b moves; fence b is awaited; " +
-				"fence a is awaited; patch; queue an insert; swap in the files; sync; run write 0"},
+			"sync; back up the files; heartbeat; decode; fence a moves; app inserts; decode; fence b moves; " +
+				"fence b is awaited; fence a is awaited; patch; queue an insert; swap in the files; sync; run write 0"},
 		{"a later login must prove its server", laterLoginIsTrusted,
 			"snapshot the machine; decode; fence a moves; app inserts; decode; line ends behind a fence; " +
 				"resume Postgres's machine; deliver; patch; queue an insert; run write 0"},

@@ -1,7 +1,7 @@
 package restoremodel
 
-// overlapEvents takes a fence apart. A tailer's moves follow one another, and are not flushed. The waits for the disk and the
-// standby then end or fail in any order, with anything in between.
+// overlapEvents takes a fence apart. A tailer's moves follow one another, and are not flushed. The waits for the disk
+// and the standby then end or fail in any order, with anything in between.
 func (w *world) overlapEvents(es *events, i int, mayBegin bool) {
 	t, who := &w.tailers[i], [...]string{"", "second's "}[i]
 	for k, lane := range [...]string{"fence a", "fence b"} {

@@ -100,7 +100,8 @@ func (w *world) judge(x *write) (sound, sameGeneration bool) {
 	first := w.db.generation == 1 || w.flaw == emptyBasisPasses
 	isEmpty := func(b basis) bool { return b == basis{} } // it was made before the first patch
 	sameGeneration = !slices.ContainsFunc(bases, func(b basis) bool { return b.generation != w.db.generation && !(isEmpty(b) && first) })
-	return sameGeneration && !slices.ContainsFunc(bases, func(b basis) bool { return !isEmpty(b) && !w.db.hasChanges(b) }), sameGeneration
+	isLost := func(b basis) bool { return !isEmpty(b) && !w.db.hasChanges(b) }
+	return sameGeneration && !slices.ContainsFunc(bases, isLost), sameGeneration
 }
 
 // run is a write's transaction. It returns the promise that it broke, if any.

@@ -31,6 +31,18 @@ func SilenceOneOfAQuorum(t *testing.T, f *Fixture, old *localpg.Server, options 
 	return func() { f.Must(syscall.Kill(receiver, syscall.SIGCONT)) }
 }
 
+// AwaitFencer returns once a condition on pg_stat_activity holds for one of the fence's processes.
+func (f *Fixture) AwaitFencer(condition string) {
+	f.Helper()
+	conn := pgtest.Connect(f.TB, f.URL)
+	defer pg.HangUp(conn)
+	question := "select exists (select from pg_stat_activity where pid = any($1) and " + condition + ")"
+	f.Await(condition, func() (holds bool) {
+		f.Must(conn.QueryRow(f.Ctx, question, f.Tail.Status().Fencers).Scan(&holds))
+		return holds
+	})
+}
+
 // WantHeldBack makes a commit, and checks that the Tail has read it and looked for a standby that has it, again and again.
 func (f *Fixture) WantHeldBack(obstacle string) {
 	f.Helper()
@@ -38,8 +50,7 @@ func (f *Fixture) WantHeldBack(obstacle string) {
 	f.Exec("insert into t select max(id) + 1 from t")
 	for range 3 {
 		now := Ask[string](f, "select clock_timestamp()::text")
-		f.AwaitSQL(fmt.Sprintf("query_start > '%s' and query like '%%jsonb_agg%%' from pg_stat_activity where pid = %d",
-			now, f.Tail.Status().Fencer))
+		f.AwaitFencer(fmt.Sprintf("query_start > '%s' and query like '%%jsonb_agg%%'", now))
 	}
 	if passed := f.Tail.Status().Fenced; passed > before {
 		f.Fatalf("delivered up to %d, though no standby has more than %d", passed, before)

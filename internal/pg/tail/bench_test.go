@@ -55,7 +55,7 @@ func BenchmarkCopy(b *testing.B) {
 
 // BenchmarkTail measures from a commit's timestamp to Next, at 3,000 commits a second. For a slow disk, see scripts/slowflush.c.
 func BenchmarkTail(b *testing.B) {
-	const writers, perSecond, seconds = 30, 3000, 10
+	const writers, perSecond, seconds = 150, 3000, 10
 	for _, kind := range []string{"plain", "standby", "no-trigger"} {
 		b.Run(kind, func(b *testing.B) {
 			flushing := map[string]string{"fsync": "on"}

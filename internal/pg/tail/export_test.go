@@ -61,9 +61,17 @@ type Fence = fence
 
 var FenceAdd = (*fence).add
 var FenceAwait = (*fence).await
-var FenceCommit = (*fence).commit
 
-func (f *fence) Control() *pg.Committer { return f.control }
+// FenceCommit makes one fence by hand, on the first lane.
+func FenceCommit(f *fence, ctx context.Context, commits []decodedCommit) (move, error) {
+	m, err := f.move(ctx, f.lanes.list()[0], commits)
+	if err == nil && m.passed > 0 {
+		_, _, err = m.lane.wait()
+	}
+	return m, err
+}
+
+func (f *fence) Control() *pg.Committer { return f.lanes.list()[0].Committer }
 func (f *fence) Line() line             { return f.line }
 
 var FencePassage = (*fence).passage
@@ -78,7 +86,7 @@ func (l line) Upto() uint64                                   { return l.upto }
 
 const LineAge = lineAge
 
-func (m madeFence) Passed() int { return m.passed }
+func (m move) Passed() int { return m.passed }
 
 const MostAttempts = mostAttempts
 
@@ -97,3 +105,32 @@ func (t *Tail) OpenStream(ctx context.Context, slot string) (err error) {
 	t.stream, err = t.openStream(ctx, slot, false)
 	return err
 }
+
+var FenceAddLane = (*fence).addLane
+var FenceBegin = (*fence).begin
+var FenceFinish = (*fence).finish
+var ErrAnotherServer = errAnotherServer
+
+func (p passage) Line() string { return p.line }
+
+func (f *fence) Close() {
+	for _, l := range f.lanes.list() {
+		pg.HangUp(l.Conn)
+	}
+}
+
+// AddTrustedLane is for a fence that no stream feeds.
+func (f *fence) AddTrustedLane(ctx context.Context) error {
+	l, err := openLane(ctx, f.db)
+	if err == nil {
+		f.lanes.add(l)
+	}
+	return err
+}
+
+func (f *fence) Pids() []uint32 { return f.lanes.pids() }
+
+type Move = move
+
+func (m move) Line() string    { return m.line }
+func (m move) Version() uint64 { return m.version }

@@ -274,7 +274,7 @@ func commitAlone(f *harness.Fixture, standby *localpg.Server) (before uint64) {
 // awaitStuck returns once the Tail's fence waits for a synchronous standby.
 func awaitStuck(f *harness.Fixture) {
 	f.Helper()
-	f.AwaitSQL(fmt.Sprint("(wait_event = 'SyncRep') is true from pg_stat_activity where pid = ", f.Tail.Status().Fencer))
+	f.AwaitFencer("wait_event = 'SyncRep'")
 }
 
 func failOver(f *harness.Fixture, primary, standby *localpg.Server) {

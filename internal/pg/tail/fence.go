@@ -10,15 +10,18 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/epochs"
 	"github.com/levada-sync/levada/internal/pg/failover"
+	"github.com/levada-sync/levada/internal/pg/room"
 	"github.com/levada-sync/levada/internal/pg/seal"
 )
 
 const (
-	fenceGap        = 2 * time.Millisecond   // at least, so that fences add at most 500 commits a second
+	fenceGap        = 4 * time.Millisecond   // at least, so that fences add at most 500 commits a second
+	standbyLook     = 2 * time.Millisecond   // between two looks at a standby that commits do not wait for
 	quickestLook    = 200 * time.Microsecond // between two looks at a commit that snapshots do not show yet
 	slowestLook     = 100 * time.Millisecond // between two looks at whatever keeps a fence waiting
 	tellOfWaitAfter = 5 * time.Second
@@ -29,24 +32,30 @@ const (
 // reached it, on Postgres's disk and on every awaited standby. So whatever a device has seen, a database can later say
 // whether it has that: see sql/85-fence.sql.
 //
-// One fence takes all the commits that have come while the last was being made, so a slow disk or standby adds delay and
-// does not limit the rate. One goroutine calls run, and any may call the other methods.
+// Each fence takes all the commits that have come since the last, so a slow disk or standby adds delay and does not
+// limit the rate. The row's moves follow one another, and only the waits for them overlap. The WAL has the moves in
+// that order, so whichever wait ends lets its own commits pass and all before them. One goroutine calls run, and any
+// may call the other methods.
 type fence struct {
 	db       *pg.DB
 	epoch    *epochs.Row
 	standbys func() *failover.Standbys // as they were last found
 	second   bool
+	lanes    *lanes
 
-	// Only run uses these.
-	control    *pg.Committer
+	// Only the goroutine that moves the row uses these.
 	generation string
 	ledger     uint64 // as seal.LedgerSQL
 	line       line
 	quiet      quiet
 	began      time.Time // of the last fence
 
+	looking    sync.Mutex // one lane at a time asks how far the standbys have come
+	replicated uint64     // the last answer
+
 	mu      sync.Mutex
-	waiting []decodedCommit // in order; the Tail's queue bounds them
+	waiting []decodedCommit // for a move, in order; the Tail's queue bounds them
+	added   uint64          // the last version that has come
 	grew    chan struct{}
 	passed  passage
 }
@@ -68,19 +77,27 @@ type passage struct {
 func openFence(ctx context.Context, db *pg.DB, epoch *epochs.Row, second bool, standbys func() *failover.Standbys) (_ *fence, err error) {
 	f := &fence{db: db, epoch: epoch, second: second, standbys: standbys, grew: make(chan struct{}, 1)}
 	f.passed.next = make(chan struct{})
-	if f.control, err = db.ConnectCommitter(ctx, "control"); err != nil {
+	first, err := openLane(ctx, db)
+	if err != nil {
 		return nil, err
 	}
 	var over string
-	err = f.control.Conn.QueryRow(ctx, `select generation, `+seal.LedgerSQL+`, coalesce((select min(reason) from levada.ended),
+	err = first.Conn.QueryRow(ctx, `select generation, `+seal.LedgerSQL+`, coalesce((select min(reason) from levada.ended),
 		(select '' from levada.epoch where id = $1), $2) from levada.seal`, epoch.ID, epochs.ReasonReplaced).Scan(&f.generation, &f.ledger, &over)
 	if err == nil && over != "" {
 		err = pg.Ended("%s", over)
 	}
+	gap, most := secondPause, 1
+	if err == nil && !second {
+		var allowed room.Allowed
+		allowed, err = room.Ask(ctx, first.Conn.PgConn())
+		gap, most = fenceGap, allowed.ForFences()
+	}
 	if err != nil {
-		pg.HangUp(f.control.Conn)
+		pg.HangUp(first.Conn)
 		return nil, err
 	}
+	f.lanes = newLanes(first, gap, most)
 	return f, nil
 }
 
@@ -88,11 +105,17 @@ func openFence(ctx context.Context, db *pg.DB, epoch *epochs.Row, second bool, s
 func (f *fence) add(c decodedCommit) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.waiting = append(f.waiting, c)
+	f.waiting, f.added = append(f.waiting, c), c.version
 	select {
 	case f.grew <- struct{}{}:
 	default:
 	}
+}
+
+func (f *fence) lastAdded() uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.added
 }
 
 func (f *fence) passage() passage {
@@ -111,127 +134,147 @@ func (f *fence) await(running context.Context, version uint64) {
 	}
 }
 
-// run lets commits pass until it fails.
+// run lets commits pass until a fence fails. It leaves the first lane open, like the Tail's other connections.
 func (f *fence) run(ctx context.Context) error {
-	for {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { f.addLanes(ctx); return nil })
+	group.Go(func() error {
+		for {
+			m, err := f.begin(ctx)
+			if err != nil {
+				return err
+			}
+			group.Go(func() error { return f.finish(ctx, m) })
+		}
+	})
+	err := group.Wait()
+	for _, l := range f.lanes.list()[1:] {
+		pg.HangUp(l.Conn)
+	}
+	return err
+}
+
+func (f *fence) unmoved() []decodedCommit {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.waiting // add only appends
+}
+
+// move is a fence whose row snapshots show, and which Postgres may yet lose.
+type move struct {
+	lane     *lane
+	passed   int    // how many commits it covers
+	line     string // the name under which they pass
+	version  uint64 // the last of them
+	made     time.Time
+	standbys *failover.Standbys // before it
+}
+
+// begin returns once it has moved the row over at least one commit.
+func (f *fence) begin(ctx context.Context) (move, error) {
+	for len(f.unmoved()) == 0 {
 		select {
 		case <-f.grew:
 		case <-ctx.Done():
-			return ctx.Err()
-		}
-		for f.hasWaiting() {
-			time.Sleep(time.Until(f.began.Add(f.gap())))
-			if err := f.advance(ctx); err != nil {
-				return err
-			}
+			return move{}, ctx.Err()
 		}
 	}
-}
-
-func (f *fence) hasWaiting() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return len(f.waiting) > 0
-}
-
-func (f *fence) gap() time.Duration {
-	if f.second {
-		return secondPause
+	l, err := f.lanes.take(ctx, f.began)
+	if err != nil {
+		return move{}, err
 	}
-	return fenceGap
-}
-
-// advance lets at least one commit pass.
-func (f *fence) advance(ctx context.Context) error {
-	var made madeFence
 	for w := f.beginWait(quickestLook); ; w.pause() {
-		f.mu.Lock()
-		commits := f.waiting // add only appends
-		f.mu.Unlock()
-		var err error
-		if made, err = f.commit(ctx, commits); err != nil && pg.SQLState(err) != pg.LockNotAvailable {
-			return err
-		} else if err == nil && made.passed > 0 {
-			break
+		m, err := f.move(ctx, l, f.unmoved())
+		if err == nil && m.passed > 0 {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.waiting = f.waiting[m.passed:]
+			return m, nil
+		} else if err != nil && pg.SQLState(err) != pg.LockNotAvailable {
+			return m, err
 		}
 		w.obstacle = err
 	}
-	for w, safe := f.beginWait(f.gap()), made.safe; !safe; {
-		replicated, err := f.replicated(ctx)
-		if err != nil {
-			return err
-		}
-		if safe = replicated >= made.end || !f.standbys().Awaited(); !safe {
-			w.pause()
-		}
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	close(f.passed.next)
-	f.passed, f.waiting = passage{f.quiet.name(f.line), f.line.upto, make(chan struct{})}, f.waiting[made.passed:]
-	return nil
 }
 
-// madeFence is the outcome of one commit to levada.fence.
-type madeFence struct {
-	passed int    // how many commits it covers
-	end    uint64 // a position after its own
-	safe   bool   // no standby need be asked whether it has that
-}
-
-// commit moves the fence over as many of the commits as snapshots show, in one round trip.
-func (f *fence) commit(ctx context.Context, commits []decodedCommit) (made madeFence, _ error) {
+// move takes the row over as many of the commits as snapshots show.
+func (f *fence) move(ctx context.Context, on *lane, commits []decodedCommit) (m move, err error) {
 	f.began = time.Now()
 	l := f.line
 	if changes := slices.ContainsFunc(commits, func(c decodedCommit) bool { return c.changes }); !l.carries(changes, f.began) {
 		l = drawLine(f.generation, f.epoch.NowTimeline, !changes, f.began)
 	}
-	versions, xids := make([]int64, len(commits)), make([]int64, len(commits))
-	for i, c := range commits {
-		versions[i], xids[i] = int64(c.version), int64(c.xid)
+	m = move{lane: on, standbys: f.standbys()}
+	if m.passed, err = on.move(ctx, l, commits, f.epoch.ID, f.ledger); errors.Is(err, pg.ErrEpochEnded) {
+		return m, err
+	} else if err != nil {
+		return m, fmt.Errorf("%w: %w", errNoFence, err)
 	}
-	var batch pgx.Batch
-	var over string
-	var synchronous bool
-	batch.Queue("begin read write")
-	batch.Queue("select passed, coalesce(ended, '') from levada.pass($1, nullif($2::int8, 0), $3, $4, $5, $6)",
-		l.name, l.upto, versions, xids, f.epoch.ID, f.ledger).QueryRow(func(r pgx.Row) error { return r.Scan(&made.passed, &over) })
-	batch.Queue("commit")
-	batch.Queue("select pg_current_wal_flush_lsn() - '0/0'").QueryRow(func(r pgx.Row) error { return r.Scan(&made.end) })
-	pg.AskForStandbys(&batch, &synchronous)
-	before := f.standbys()
-	if err := f.control.Send(ctx, &batch); err != nil {
-		_, _ = f.control.Conn.Exec(ctx, "rollback") // if the connection is lost, its next use fails too
-		return made, fmt.Errorf("%w: %w", errNoFence, err)
-	} else if over != "" {
-		return made, pg.Ended("%s", over)
+	if m.passed > 0 {
+		f.line, f.line.upto = l, commits[m.passed-1].version
+		f.quiet.pass(l, commits[:m.passed])
+		m.line, m.version, m.made = f.quiet.name(l), f.line.upto, time.Now()
 	}
-	if made.passed > 0 {
-		f.line, f.line.upto = l, commits[made.passed-1].version
-		f.quiet.pass(l, commits[:made.passed])
+	return m, nil
+}
+
+// finish waits until Postgres cannot lose a move, and lets its commits pass.
+func (f *fence) finish(ctx context.Context, m move) error {
+	end, synchronous, err := m.lane.wait()
+	if err != nil {
+		return fmt.Errorf("%w: %w", errNoFence, err)
 	}
 	// A commit also returns when a cluster manager gives up on the standby, and empties the setting.
-	made.safe = !before.AwaitsByPosition() && before.Synchronous == synchronous
-	return made, nil
+	if m.standbys.AwaitsByPosition() || m.standbys.Synchronous != synchronous {
+		if err := f.awaitStandbys(ctx, m.lane, end); err != nil {
+			return err
+		}
+	}
+	f.lanes.giveBack(m.lane, time.Since(m.made))
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if m.version > f.passed.version { // or a later fence has overtaken it
+		close(f.passed.next)
+		f.passed = passage{m.line, m.version, make(chan struct{})}
+	}
+	return nil
+}
+
+func (f *fence) awaitStandbys(ctx context.Context, l *lane, position uint64) (err error) {
+	f.looking.Lock()
+	defer f.looking.Unlock()
+	least := standbyLook
+	if f.second {
+		least = secondPause
+	}
+	for w := f.beginWait(least); f.replicated < position; w.pause() {
+		if f.replicated, err = f.askStandbys(ctx, l); err != nil {
+			f.replicated = 0
+			return err
+		} else if f.replicated >= position || !f.standbys().Awaited() {
+			break
+		}
+	}
+	return nil
 }
 
 var errNoFence = errors.New("nothing is synced, since Postgres does not commit to levada.fence")
 
-// replicated returns a position up to which the standbys have the WAL. A barrier covers every commit made before it.
-func (f *fence) replicated(ctx context.Context) (uint64, error) {
+// askStandbys returns a position up to which the standbys have the WAL. A barrier covers every commit made before it.
+func (f *fence) askStandbys(ctx context.Context, l *lane) (uint64, error) {
 	var barrier uint64
 	if last := f.standbys(); last.Synchronous {
 		var after pgx.Batch
 		var still bool
 		pg.AskForStandbys(&after, &still)
-		switch safe, err := f.control.Barrier(ctx, after.QueuedQueries...); {
+		switch safe, err := l.Barrier(ctx, after.QueuedQueries...); {
 		case err != nil || still && !last.AwaitsByPosition():
 			return safe, err
 		case still:
 			barrier = safe
 		}
 	}
-	standbys, err := failover.Read(ctx, f.control.Conn, f.db.FailoverMayLoseWrites)
+	standbys, err := failover.Read(ctx, l.Conn, f.db.FailoverMayLoseWrites)
 	if err != nil || standbys.Synchronous {
 		return min(barrier, standbys.Flushed()), err
 	}

@@ -21,7 +21,7 @@ const (
 
 // guard does for a Tail what the stream cannot: it commits heartbeats, checks the epoch's footing, and follows
 // the standbys. Its connections are never renewed, so they cannot end up on
-// another server than the stream's.
+// another server than the stream's. The fence may add some: see addLane.
 type guard struct {
 	db       *pg.DB
 	epoch    *epochs.Row
@@ -59,7 +59,7 @@ func openGuard(ctx context.Context, db *pg.DB, epoch *epochs.Row, second bool) (
 	err := opening.Wait()
 	g.conns = slices.DeleteFunc([]*pgx.Conn{g.watcher, g.reconciler, g.reader}, func(c *pgx.Conn) bool { return c == nil })
 	if g.fence != nil {
-		g.conns = append(g.conns, g.fence.control.Conn)
+		g.conns = append(g.conns, g.fence.lanes.list()[0].Conn)
 	}
 	if err != nil {
 		g.close()

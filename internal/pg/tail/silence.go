@@ -20,6 +20,9 @@ func (t *Tail) watchForSilence() func() error {
 			if time.Since(asked) < pg.AskTimeout {
 				return nil
 			}
+			for _, l := range t.guard.fence.lanes.list() {
+				conns[l.pid] = l.socket
+			}
 			for pid, conn := range conns {
 				since := conn.WaitingSince.Load()
 				if since == 0 || time.Since(time.Unix(0, since)) < pg.SuspectAfter {

@@ -95,8 +95,9 @@ type Status struct {
 	// The last version that has been decoded, that has passed the fence, and that Next has given whole.
 	Decoded, Fenced, Delivered uint64
 	// The processes of Postgres that send the stream, and that commit the fence.
-	Sender, Fencer uint32
-	Failed         bool
+	Sender  uint32
+	Fencers []uint32
+	Failed  bool
 }
 
 // Status is cheap.
@@ -104,7 +105,7 @@ func (t *Tail) Status() Status {
 	return Status{
 		Epoch: t.epoch, State: t.progress.state.Load(),
 		Decoded: t.progress.decoded.Load(), Fenced: t.guard.fence.passage().version, Delivered: t.delivered.Load(),
-		Sender: t.stream.PID, Fencer: t.guard.fence.control.Conn.PgConn().PID(), Failed: t.running.Err() != nil,
+		Sender: t.stream.PID, Fencers: t.guard.fence.lanes.pids(), Failed: t.running.Err() != nil,
 	}
 }
 

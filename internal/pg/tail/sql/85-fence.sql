@@ -52,6 +52,9 @@ begin
   select coalesce(min(place) - 1, cardinality(xids)) into passed
   from pg_current_snapshot() now, cast(pg_snapshot_xmax(now)::text as bigint) next, unnest(xids) with ordinality x (xid, place)
   where not pg_visible_in_snapshot((next + ((xid - next) << 32 >> 32))::text::xid8, now);
+  if passed = 0 then -- the tailer soon looks again
+    return;
+  end if;
   perform levada.refuse_earlier_tailer(delivering => true);
   if not levada.in_place() or levada.ledger_number() <> ledger
     or levada.generation_of(of_line) is distinct from (select generation from levada.seal)
@@ -59,11 +62,12 @@ begin
     ended := 'the database was restored, or levada resume was run';
   elsif not exists (
     -- Unless the tailer looks at the catalog itself, a migration has no note if the event triggers were off for it.
-    select from levada.epoch e where id = of_epoch and (levada.polled(e) or footing->'triggers' = (
-      select jsonb_agg(xmin::text order by evtname) from pg_event_trigger where evtname in ('levada_ddl', 'levada_start'))))
+    -- The dearer test comes last: levada.polled is planned anew for each call.
+    select from levada.epoch e where id = of_epoch and (footing->'triggers' = (select jsonb_agg(xmin::text order by evtname)
+      from pg_event_trigger where evtname in ('levada_ddl', 'levada_start')) or levada.polled(e)))
   then
     ended := 'the event trigger changed, or a tailer has replaced it';
-  elsif passed > 0 then
+  else
     delete from levada.fence where line = of_line and upto = was;
     if was is not null and not found then
       raise 'levada.fence has lost the row of the last delivery';

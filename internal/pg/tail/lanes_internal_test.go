@@ -1,0 +1,57 @@
+package tail
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// makeFences makes fences for a minute as fast as they are due, and adds each lane that is wanted.
+func makeFences(t *testing.T, most int, wait func(int) time.Duration) (count, fences int, longestGap time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		ls := newLanes(new(lane), fenceGap, most)
+		for began, last := time.Now(), time.Now(); time.Since(began) < time.Minute; fences++ {
+			l, _ := ls.take(t.Context(), last)
+			if time.Since(began) > time.Minute/2 {
+				longestGap = max(longestGap, time.Since(last))
+			}
+			if last = time.Now(); len(ls.wanted) > 0 {
+				<-ls.wanted
+				ls.add(new(lane))
+			}
+			waited := wait(fences)
+			time.AfterFunc(waited, func() { ls.giveBack(l, waited) })
+		}
+		time.Sleep(time.Minute)
+		count = len(ls.list())
+	})
+	return count, fences, longestGap
+}
+
+func TestFencesOverlapOnlyAsFarAsMostAreSlow(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		most               int
+		usual, stall       time.Duration // every tenth of the first hundred stalls
+		lanes              int
+		longestGapInTheEnd time.Duration
+	}{
+		"quick":                   {4, ms, ms, 1, fenceGap},
+		"quick, with stalls":      {4, ms, time.Second, 1, fenceGap},
+		"a little slow":           {4, 7 * ms, 7 * ms, 1, 7 * ms},
+		"slower":                  {4, 8 * ms, 8 * ms, 2, fenceGap},
+		"slow":                    {4, 40 * ms, 40 * ms, 4, 10 * ms},
+		"slow, with stalls":       {4, 40 * ms, time.Second, 4, 10 * ms},
+		"slow, on a small server": {1, 40 * ms, 40 * ms, 1, 40 * ms},
+	} {
+		lanes, fences, gap := makeFences(t, c.most, func(fence int) time.Duration {
+			if fence < 100 && fence%10 == 0 {
+				return c.stall
+			}
+			return c.usual
+		})
+		if lanes != c.lanes || gap != c.longestGapInTheEnd || fences > 250*60 {
+			t.Errorf("%s: %d fences on %d lanes, up to %v apart", name, fences, lanes, gap)
+		}
+	}
+}
