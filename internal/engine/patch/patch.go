@@ -5,11 +5,13 @@
 // looks for each row that came or went in the group's other sets. The reference counts are thus derived when they are
 // needed, and a client of a shared list of 10,000 rows costs the node eight bytes.
 //
-// Everything here is a function of its arguments. One goroutine at a time may use a Maker.
+// Groups that go from the same sets to the same sets share the comparison (difference.go). Each adds only its position,
+// its digest, and the looks in the sets that are its own.
+//
+// Every result and every price here is a function of the arguments. One goroutine at a time may use a Maker.
 package patch
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -30,8 +32,8 @@ type Maker struct {
 	Edited int
 
 	changes table
+	recent  differences
 	search
-	differing   []change // that have yet to be noted
 	toPut       []rows.Row
 	puts        *protocol.Items // from a patch's last pause until Reset
 	deletes     protocol.Items
@@ -45,57 +47,25 @@ type Maker struct {
 //
 // The sets of each side are all of one version. The patch is valid until the Maker's next call.
 func (m *Maker) Diff(p *protocol.Patch, sets *Sets) (moved int) {
-	m.changes.reset()
-	for _, r := range sets.Replaced {
-		r.Old.Prefetch()
-		sets.After[r.Place].Prefetch()
-	}
-	m.differing = m.differing[:0]
-	for _, r := range sets.Replaced {
-		rows.Diff(r.Old, sets.After[r.Place], m.differ)
-	}
-	m.note()
-	m.lookInOthers(sets)
-	return m.fill(p)
+	d := m.difference(sets)
+	return m.fill(p, d.changes, m.lookInOthers(d, sets))
 }
 
-func (m *Maker) differ(old, new rows.Row) {
-	if m.differing = append(m.differing, change{old: old, new: new}); len(m.differing) == rows.FetchedAtOnce {
-		m.note()
-	}
-}
-
-// note adds the differing rows to the changes.
-func (m *Maker) note() {
-	prefetch(m.differing)
-	for _, d := range m.differing {
-		if d.isOneSided() || !d.old.SameCells(d.new) {
-			c := m.changes.entry(d.row())
-			c.old, c.new = cmp.Or(d.old, c.old), cmp.Or(d.new, c.new)
-		}
-	}
-	m.count(len(m.differing), 0)
-	m.differing = m.differing[:0]
-}
-
-// fill puts the changes in a patch. A row's bytes are those that the copy has, so nothing is encoded for a client.
-func (m *Maker) fill(p *protocol.Patch) (moved int) {
+// fill puts in a patch the changes whose rows do not stay. A row's bytes are those that the copy has, so nothing is
+// encoded for a client.
+func (m *Maker) fill(p *protocol.Patch, changes []change, stay bitmap) (moved int) {
 	m.deletes, m.edits = m.deletes[:0], m.edits[:0]
-	m.changes.sort()
-	for _, c := range m.changes.list {
-		if !c.old.IsZero() {
-			p.Digest -= c.old.Sum()
+	for i, c := range changes {
+		if stay.has(i) {
+			continue
 		}
-		if !c.new.IsZero() {
-			p.Digest += c.new.Sum()
-		}
-		switch {
+		switch p.Digest += c.sum; {
 		case c.new.IsZero():
 			m.deletes, p.DeleteCount, moved = c.old.AppendDelete(m.deletes), p.DeleteCount+1, moved+1
 		case c.old.IsZero():
 			m.put(p, c.new)
 			moved++
-		case !c.old.SameCells(c.new):
+		default:
 			m.replace(p, c.old, c.new)
 		}
 	}
@@ -143,7 +113,8 @@ func (m *Maker) Migrate(p *protocol.Patch, sets *Sets, kept func(table uint32) b
 			p.Digest += c.old.Sum()
 		}
 	}
-	return m.fill(p)
+	m.changes.settle(nil)
+	return m.fill(p, m.changes.list, nil)
 }
 
 // Resume is Diff for a client that has just connected, and whose replica is described by replica.
@@ -179,7 +150,7 @@ func (m *Maker) Keys(r *Record, sets []rows.Set) {
 	m.gather(sets)
 	m.deletes, r.Counts = m.deletes[:0], make([]uint32, 0, len(m.changes.list))
 	for c := range m.changes.fetched() {
-		m.deletes, r.Counts = c.new.AppendDelete(m.deletes), append(r.Counts, c.count)
+		m.deletes, r.Counts = c.new.AppendDelete(m.deletes), append(r.Counts, c.sum)
 	}
 	r.Keys = slices.Clone(m.deletes)
 }
@@ -193,7 +164,7 @@ func (m *Maker) gather(sets []rows.Set) {
 	for _, set := range sets {
 		for member := range set.All() {
 			c := m.changes.entry(member.Row)
-			c.new, c.count = member.Row, c.count+uint32(member.Count)
+			c.new, c.sum = member.Row, c.sum+uint32(member.Count)
 			m.count(1, 0)
 		}
 	}
@@ -222,7 +193,7 @@ func (m *Maker) Reset() (rows, bytes int) {
 	m.changes.reset()
 	m.releasePuts()
 	m.toPut = m.toPut[:0]
-	if cap(m.changes.list) > mostKeptRows || cap(m.deletes)+cap(m.edits)+cap(m.edit) > mostKeptBytes {
+	if max(cap(m.changes.list), cap(m.recent.changes)) > mostKeptRows || cap(m.deletes)+cap(m.edits)+cap(m.edit) > mostKeptBytes {
 		*m = Maker{Pause: m.Pause}
 	}
 	return rows, bytes

@@ -1,99 +1,181 @@
 package patch
 
-import "github.com/levada-sync/levada/internal/ivm/rows"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/ivm/rows"
+)
 
 // search is the memory in which a Maker looks for the rows that came or went.
 type search struct {
-	unsure []unsure
-	places []int        // of the sets that have their tables
-	mayBe  *[256]uint64 // a Bloom filter of their keys; all zero between searches
+	moves   []move
+	unsure  []unsure
+	places  []place // whose sets have their tables
+	looks   []look
+	stays   []int32
+	staying bitmap
+
+	mayBe *[256]uint64 // the spare one of a keyFilter
 }
 
-// unsure is a change that has only one side so far, since its row may also be in a set that has not been compared.
+// unsure is a change that has only one side, so its row may stay in another set.
 type unsure struct {
 	key    rows.Key
 	change int32
 	table  Tables
 }
 
-// lookInOthers completes each change that has only one side, if some set has its row both before and after the patch.
-func (m *Maker) lookInOthers(sets *Sets) {
-	var tables Tables
-	m.unsure, m.places = m.unsure[:0], m.places[:0]
-	for i, c := range m.changes.list {
-		if c.isOneSided() {
-			u := unsure{c.key, int32(i), TablesOf(rows.TableBit(c.row().Table()))}
-			m.unsure, tables = append(m.unsure, u), tables|u.table
+// place is one view's sets.
+type place struct {
+	before, after rows.Set
+	tables        Tables
+	known         *look // if the difference has it
+}
+
+func (p *place) move() move { return move{p.before.ID(), p.after.ID()} }
+
+// look says which changes' rows a place has both before and after the patch.
+type look struct {
+	move
+	stays []int32
+	rows  int // that a group is charged for
+}
+
+// mostLooks bounds what a difference remembers, and so the search in that.
+const mostLooks = 32
+
+func (mv move) bit() uint64 { return 1 << (mv.to >> 33 % 64) }
+
+func (d *difference) look(mv move) *look {
+	for i := 0; d.mayHave&mv.bit() != 0 && i < len(d.looks); i++ {
+		if d.looks[i].move == mv {
+			return &d.looks[i]
 		}
 	}
-	if tables == 0 {
-		return
+	return nil
+}
+
+// bitmap is a set of small numbers. It may end before the last that is asked for.
+type bitmap []uint64
+
+func (b bitmap) has(i int) bool { return i/64 < len(b) && b[i/64]&(1<<(i%64)) != 0 }
+
+// lookInOthers returns the changes that are none for a group, since one of its sets has their rows both before and
+// after the patch. Such a row has the same cells in both, or its change would have two sides.
+func (m *Maker) lookInOthers(d *difference, sets *Sets) (staying bitmap) {
+	if d.tables == 0 {
+		return nil
 	}
-	for place, has := range sets.Tables {
-		if has&tables != 0 {
-			m.places = append(m.places, place)
+	m.choosePlaces(d, sets)
+	m.staying = append(m.staying[:0], make(bitmap, len(d.changes)/64+1)...)
+	m.looks, m.stays = m.looks[:0], m.stays[:0]
+	filter := keyFilter{spare: &m.mayBe, unsure: d.unsure}
+	for i := range m.places {
+		l := m.places[i].known
+		if l == nil {
+			m.looks = append(m.looks, m.lookIn(&m.places[i], &filter))
+			l = &m.looks[len(m.looks)-1]
+		}
+		for _, c := range l.stays {
+			m.staying[c/64] |= 1 << (c % 64)
+		}
+		m.count(l.rows, 0)
+	}
+	if filter.release(); !d.searched {
+		d.looks, d.searched = keep(&m.recent.looks, m.looks[:min(len(m.looks), mostLooks)]), true
+		for i, l := range d.looks {
+			d.looks[i].stays, d.mayHave = keep(&m.recent.stays, l.stays), d.mayHave|l.bit()
 		}
 	}
-	for _, place := range m.places {
-		sets.After[place].Prefetch()
+	return m.staying
+}
+
+// choosePlaces lists the places in which a row may stay, and starts to fetch the sets that have to be read.
+func (m *Maker) choosePlaces(d *difference, sets *Sets) {
+	m.places = m.places[:0]
+	replaced := sets.Replaced
+	for i, tables := range sets.Tables {
+		if tables&d.tables == 0 {
+			continue
+		}
+		p := place{before: sets.After[i], after: sets.After[i], tables: tables}
+		for ; len(replaced) > 0 && replaced[0].Place <= i; replaced = replaced[1:] {
+			if replaced[0].Place == i {
+				p.before = replaced[0].Old
+			}
+		}
+		if p.before == (rows.Set{}) {
+			continue
+		} else if p.known = d.look(p.move()); p.known == nil {
+			p.after.Prefetch()
+		}
+		m.places = append(m.places, p)
 	}
-	mayBe := m.mayBe
-	if m.mayBe = nil; mayBe == nil { // a search that is abandoned does not give it back
-		mayBe = new([256]uint64)
+}
+
+// lookIn looks for the unsure changes in one place, or for its rows among the changes if that is quicker.
+func (m *Maker) lookIn(p *place, filter *keyFilter) look {
+	const filteredPerLookup = 8
+	all, start := filter.unsure, len(m.stays)
+	found := func(u unsure) {
+		if _, had := p.before.Has(u.key); had {
+			m.stays = append(m.stays, u.change)
+		}
 	}
-	for _, u := range m.unsure {
-		mayBe[u.key>>24] |= bitOf(u.key)
+	if p.after.Len() >= filteredPerLookup*len(all) {
+		for _, u := range all {
+			if u.table&p.tables == 0 {
+				continue
+			} else if _, has := p.after.Has(u.key); has {
+				found(u)
+			}
+		}
+	} else {
+		mayBe := filter.bits()
+		for page := range p.after.Pages() {
+			for _, r := range page {
+				if mayBe[r.Key>>24]&bitOf(r.Key) == 0 {
+					continue
+				} else if i, has := slices.BinarySearchFunc(all, r.Key, compareKey); has {
+					found(all[i])
+				}
+			}
+		}
 	}
-	for _, place := range m.places {
-		m.lookIn(sets, place, mayBe)
-	}
-	for _, u := range m.unsure {
-		mayBe[u.key>>24] = 0
-	}
-	m.mayBe = mayBe
+	return look{p.move(), m.stays[start:], min(p.after.Len(), len(all))}
+}
+
+func compareKey(u unsure, key rows.Key) int { return cmp.Compare(u.key, key) }
+
+// keyFilter is a Bloom filter of the keys of some changes, which is made when it is first needed.
+type keyFilter struct {
+	unsure []unsure
+	made   *[256]uint64
+	spare  **[256]uint64 // all zero, or nil; a search that is abandoned does not give it back
 }
 
 // bitOf leaves out a key's lowest bits, which are nearly always the same.
 func bitOf(key rows.Key) uint64 { return 1 << (key >> 18 % 64) }
 
-// lookIn looks for the unsure changes in the set of one place, or for its rows among the changes if that is quicker.
-func (m *Maker) lookIn(sets *Sets, place int, mayBe *[256]uint64) {
-	const filteredPerLookup = 8
-	after := sets.After[place]
-	if after.Len() >= filteredPerLookup*len(m.unsure) {
-		for _, u := range m.unsure {
-			if u.table&sets.Tables[place] == 0 {
-				continue
-			}
-			if r, ok := after.Has(u.key); ok {
-				m.changes.list[u.change].noteStay(sets, place, r)
-			}
-		}
-		m.count(len(m.unsure), 0)
-		return
+func (f *keyFilter) bits() *[256]uint64 {
+	if f.made != nil {
+		return f.made
 	}
-	if sets.before(place).Len() == 0 {
-		return
+	if f.made, *f.spare = *f.spare, nil; f.made == nil {
+		f.made = new([256]uint64)
 	}
-	for page := range after.Pages() {
-		for _, r := range page {
-			if mayBe[r.Key>>24]&bitOf(r.Key) == 0 {
-				continue
-			}
-			if c := m.changes.find(r); c != nil {
-				c.noteStay(sets, place, r)
-			}
-		}
+	for _, u := range f.unsure {
+		f.made[u.key>>24] |= bitOf(u.key)
 	}
-	m.count(min(after.Len(), len(m.unsure)), 0)
+	return f.made
 }
 
-// noteStay takes the row of a change, as a place has it after the patch.
-func (c *change) noteStay(sets *Sets, place int, r rows.Row) {
-	if !c.isOneSided() {
-		return
-	}
-	if old, ok := sets.before(place).Has(r.Key); ok {
-		c.old, c.new = old, r
+func (f *keyFilter) release() {
+	if f.made != nil {
+		for _, u := range f.unsure {
+			f.made[u.key>>24] = 0
+		}
+		*f.spare = f.made
 	}
 }

@@ -11,7 +11,9 @@ import (
 type change struct {
 	old, new rows.Row
 	key      rows.Key
-	count    uint32 // of the places in the group's views that need the row; only for a record
+	// sum is what the change adds to a digest, once it is settled. For a record, it counts the places in the group's
+	// views that need the row.
+	sum uint32
 }
 
 func (c *change) isOneSided() bool { return c.old.IsZero() || c.new.IsZero() }
@@ -25,8 +27,9 @@ func (c *change) row() rows.Row {
 
 func prefetch(changes []change) {
 	for i := range changes {
-		changes[i].old.Prefetch()
-		changes[i].new.Prefetch()
+		if changes[i].row().Prefetch(); !changes[i].isOneSided() {
+			changes[i].old.Prefetch()
+		}
 	}
 }
 
@@ -41,7 +44,6 @@ type table struct {
 const fewestSlots = 16
 
 func (t *table) reset() {
-	clear(t.list)
 	t.list = t.list[:0]
 	t.resize(fewestSlots)
 }
@@ -87,6 +89,30 @@ func (t *table) sort() {
 	}
 }
 
+// settle sorts the changes, leaves out those that a client would not notice, and gives the others their sums. It
+// calls oneSided, if that is set, with the new place of each change that has only one row.
+func (t *table) settle(oneSided func(place int, r rows.Row)) {
+	t.sort()
+	settled := t.list[:0]
+	for c := range t.fetched() {
+		switch {
+		case !c.isOneSided() && c.old.SameCells(c.new):
+			continue
+		case c.isOneSided() && oneSided != nil:
+			oneSided(len(settled), c.row())
+		}
+		settled = append(settled, change{c.old, c.new, c.key, sumOf(c.new) - sumOf(c.old)})
+	}
+	t.list = settled
+}
+
+func sumOf(r rows.Row) uint32 {
+	if r.IsZero() {
+		return 0
+	}
+	return r.Sum()
+}
+
 // fetched yields the changes, with their rows in the processor's cache.
 func (t *table) fetched() iter.Seq[*change] {
 	return func(yield func(*change) bool) {
@@ -109,13 +135,6 @@ func (t *table) probe(r rows.Row) *int32 {
 			return slot
 		}
 	}
-}
-
-func (t *table) find(r rows.Row) *change {
-	if slot := t.probe(r); *slot != 0 {
-		return &t.list[*slot-1]
-	}
-	return nil
 }
 
 // entry returns a row's change, valid until the next call. If the change is new, the caller must give it a row.

@@ -3,8 +3,8 @@ package rows
 import (
 	"math"
 	"math/bits"
-	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/sys/slab"
 	"github.com/levada-sync/levada/internal/sys/threshold"
@@ -123,13 +123,16 @@ func (b *builder) layOut(members []Member) Set {
 	return b.finish(root)
 }
 
+var generations atomic.Uint32
+
 // finish makes a page or a root the set that has been built.
 func (b *builder) finish(block slab.Block) Set {
 	if block == 0 {
 		return Set{}
 	}
 	h := headerOf(block)
-	h.rows, h.bytes, h.tables, h.lineage, h.generation = int32(b.rows), int64(b.bytes), b.tables, b.lineage, rand.Uint32()|1
+	h.rows, h.bytes, h.tables, h.lineage = int32(b.rows), int64(b.bytes), b.tables, b.lineage
+	h.generation = generations.Add(2) | 1
 	h.refs.Store(1)
 	return Set{block, h.generation}
 }

@@ -38,7 +38,7 @@ type header struct {
 	lineage        uint8
 	width          uint8 // of a set: how many bits of a key choose its page
 	wide           bool  // of a page: its counts take four bytes each, and not one
-	// generation tells a set from all that have had its block before. It is drawn, since a count would not outlast the slab.
+	// generation tells a set from all that have had its block before. It counts the process's sets.
 	generation uint32
 }
 
@@ -109,6 +109,10 @@ func (s Set) live() *header {
 	}
 	return h
 }
+
+// ID differs from that of each of the two billion sets before and after this one, so it can name the set in a cache
+// that retains nothing. It is 0 for the zero Set. Like a block, it must not decide an order, a price or a refusal.
+func (s Set) ID() uint64 { return uint64(s.generation)<<32 | uint64(s.block) }
 
 // Len returns the number of distinct rows.
 func (s Set) Len() int { return int(s.live().rows) }
