@@ -28,8 +28,10 @@ type Group struct {
 	state groupState
 	// unreviewed says that something has happened which may move a subscription to another state.
 	unreviewed bool
-	namedZone  bool         // one of its queries has had a time zone
-	upkeep     sched.Client // of its user's account for repairs and patches
+	namedZone  bool          // one of its queries has had a time zone
+	lags       bool          // its lag was last published as more than 0
+	lag        *atomic.Int64 // as in an Arrival
+	upkeep     sched.Client  // of its user's account for repairs and patches
 
 	patcher  patcher
 	queries  queryTable
@@ -50,7 +52,6 @@ type Group struct {
 	serial     uint64 // as in an Arrival
 	place      int    // in the hub's list of groups
 	drops      *Drops
-	lag        *atomic.Int64 // as in an Arrival
 	choreAlarm sched.Alarm
 	rooms      rooms.Gates
 }
@@ -219,11 +220,11 @@ func (g *Group) fail(reason *protocol.Error) {
 
 // Prefetch implements sched.Prefetcher.
 func (g *Group) Prefetch() {
+	const socketLines = 5
 	if u := g.user; u != nil { // see mapped.Prefetch
 		mapped.Prefetch(&u.bytes, 1)
 	}
-	mapped.Prefetch(g.patcher.unsent, 1)
-	mapped.PrefetchBehind(g.patcher.socket, 2)
+	mapped.PrefetchBehind(g.patcher.socket, socketLines)
 	g.patcher.slots.prefetch()
 }
 
@@ -245,7 +246,7 @@ func (g *Group) charge(class sched.Class, cost time.Duration) {
 
 // RowsChanged implements views.Subscriber.
 func (g *Group) RowsChanged(view views.ID, news views.News, arrived time.Duration) {
-	if g.patcher.slots.changed.add(view); news != views.NoNews {
+	if g.patcher.slots.changed.Add(view); news != views.NoNews {
 		g.patcher.rowsChanged(news == views.BulkNews, arrived)
 	}
 }

@@ -32,6 +32,7 @@ import (
 	"github.com/levada-sync/levada/internal/session/resume"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/invariants"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -210,7 +211,7 @@ func (h *Hub) Compiler() *compile.Compiler { return h.schemas.Latest.Compiler }
 func (h *Hub) Poll() (next time.Duration) {
 	now := h.now()
 	h.waits.NoticeLateness(now, h.queue.Late())
-	for g, ok := h.patchAlarms.Ring(now); ok; g, ok = h.patchAlarms.Ring(now) {
+	for g, ok := h.ringPatchAlarm(now); ok; g, ok = h.ringPatchAlarm(now) {
 		g.patcher.enqueue()
 	}
 	for g, ok := h.choreAlarms.Ring(now); ok; g, ok = h.choreAlarms.Ring(now) {
@@ -220,6 +221,21 @@ func (h *Hub) Poll() (next time.Duration) {
 	h.registry.ReviewPayers()
 	next = h.round.poll(&h.queue, h.endIdleDelays, h.survey.poll(h, h.zones.poll(now, h.migrator.poll())))
 	return h.patchAlarms.Next(h.choreAlarms.Next(next))
+}
+
+// ringPatchAlarm returns a group whose patch is due by some time. It starts to fetch those that follow, and then their
+// accounts, since hundreds fall due together.
+func (h *Hub) ringPatchAlarm(by time.Duration) (g *Group, ok bool) {
+	const ahead = 4
+	if g, ok = h.patchAlarms.Ring(by); ok {
+		if later := h.patchAlarms.Upcoming(2 * ahead); later != nil {
+			mapped.Prefetch(later, sched.TaskCacheLines)
+		}
+		if later := h.patchAlarms.Upcoming(ahead); later != nil {
+			later.upkeep.Prefetch()
+		}
+	}
+	return g, ok
 }
 
 // Next returns the slice of work that is most urgent, as sched.Queue.Next does.

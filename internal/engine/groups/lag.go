@@ -1,6 +1,10 @@
 package groups
 
-import "time"
+import (
+	"time"
+
+	"github.com/levada-sync/levada/internal/sys/mapped"
+)
 
 // lagSurvey tells each client how far behind it is itself. The node's own measure (sched.Queue.Behind) is a mean, and leaves
 // out the waits of users who are in debt, so that attackers cannot raise it.
@@ -21,7 +25,8 @@ func (s *lagSurvey) poll(h *Hub, later time.Duration) time.Duration {
 		round := surveyRound + 4*h.queue.Behind()
 		for range min(len(h.all), 1+len(h.all)*int(min(passed, round))/int(round)) {
 			s.place = (s.place + 1) % len(h.all)
-			if g := h.all[s.place]; g.lag != nil && g.state == live {
+			s.fetchAhead(h.all)
+			if g := h.all[s.place]; g.state == live && g.lag != nil {
 				s.publish(g, g.patcher.waited())
 			}
 		}
@@ -32,14 +37,22 @@ func (s *lagSurvey) poll(h *Hub, later time.Duration) time.Duration {
 	return later
 }
 
+// fetchAhead overlaps the cache misses of the next looks, which are nearly all of their cost.
+func (s *lagSurvey) fetchAhead(all []*Group) {
+	const ahead, groupLines = 8, 6
+	mapped.Prefetch(all[(s.place+2*ahead)%len(all)], groupLines)
+	mapped.PrefetchSlice(all[(s.place+ahead)%len(all)].patcher.slots.ids)
+}
+
 // publish leaves out how far behind the node is, since the gateway adds that for every client.
 func (s *lagSurvey) publish(g *Group, waited time.Duration) {
 	var lag time.Duration
 	if waited >= surveyRound {
 		lag = max(waited-g.hub.queue.Behind(), 0)
 	}
-	if g.lag != nil && g.lag.Load() != int64(lag) {
-		s.lagging += int(bit(lag > 0) - bit(g.lag.Swap(int64(lag)) > 0))
+	if g.lag != nil && (g.lags || lag > 0) {
+		g.lag.Store(int64(lag))
+		s.lagging, g.lags = s.lagging+int(bit(lag > 0)-bit(g.lags)), lag > 0
 	}
 }
 
@@ -52,11 +65,8 @@ func (p *patcher) waited() time.Duration {
 	if t.due != 0 && t.owedSince != 0 { // its views may have caught up since the last look
 		since = min(since, t.owedSince)
 	}
-	for _, id := range p.slots.ids {
-		if registry.IsCurrent(id) {
-			continue
-		}
-		if v := registry.View(id); v != nil {
+	for _, i := range p.slots.behind(registry, make([]int, 0, 32)) {
+		if v := registry.View(p.slots.ids[i]); v != nil {
 			since = min(since, v.BehindSince())
 		}
 	}

@@ -18,7 +18,7 @@ import (
 // view is not current or its ID is among the changed. While a subscription is being bound to other views, its slots may have
 // the IDs of views that it has released. No patch takes rows then (patcher.cut).
 type slots struct {
-	changed idFilter
+	changed views.IDFilter
 	ids     []views.ID     // of the views; 0 for a slot without one
 	sent    []rows.Set     // each with a reference
 	tables  []patch.Tables // of those
@@ -36,12 +36,6 @@ func ownerOf(s *subscription) owner { return (owner(s.id) + 1) << 1 }
 
 func (o owner) id() uint32 { return uint32(o>>1 - 1) }
 
-// idFilter is a Bloom filter of IDs, with one hash function.
-type idFilter [4]uint64
-
-func (f *idFilter) add(id views.ID)          { f[id/64%4] |= 1 << (id % 64) }
-func (f *idFilter) mayHave(id views.ID) bool { return f[id/64%4]&(1<<(id%64)) != 0 }
-
 func (ss *slots) prefetch() {
 	mapped.PrefetchSlice(ss.ids)
 	mapped.PrefetchSlice(ss.sent)
@@ -50,7 +44,7 @@ func (ss *slots) prefetch() {
 
 func (ss *slots) set(i int, view views.ID, of owner) {
 	ss.ids[i], ss.owners[i] = view, of
-	ss.changed.add(view)
+	ss.changed.Add(view)
 }
 
 // assign makes the slots of a complete subscription name its present views. The rows that were sent for a view that it
@@ -114,8 +108,8 @@ func (ss *slots) vacate(s *subscription) {
 // narrow leaves the ticks of a span at which all the views have a result. The span must not begin before the last patch, so
 // that only the views which have changed since then have to be read.
 func (ss *slots) narrow(registry *views.Registry, span *views.Span) {
-	for _, id := range ss.ids {
-		if id != 0 && ss.isStale(registry, id) {
+	for _, i := range ss.stale(registry, make([]int, 0, 32)) {
+		if id := ss.ids[i]; id != 0 {
 			span.Narrow(registry.View(id))
 		}
 	}
@@ -123,18 +117,18 @@ func (ss *slots) narrow(registry *views.Registry, span *views.Span) {
 
 // areCurrent reports whether all the views have a result at the latest tick.
 func (ss *slots) areCurrent(registry *views.Registry) bool {
-	for _, id := range ss.ids {
-		if !registry.IsCurrent(id) {
-			return false
-		}
-	}
-	return true
+	return len(ss.behind(registry, make([]int, 0, 32))) == 0
+}
+
+// behind appends the places of the slots whose views have none.
+func (ss *slots) behind(registry *views.Registry, places []int) []int {
+	return registry.Select(ss.ids, new(views.IDFilter), places)
 }
 
 // hurry takes the repairs of all the views out of their backlogs, so that the group is woken once and not for each.
 func (ss *slots) hurry(registry *views.Registry) {
-	for _, id := range ss.ids {
-		if v := registry.View(id); !registry.IsCurrent(id) && v != nil {
+	for _, i := range ss.behind(registry, make([]int, 0, 32)) {
+		if v := registry.View(ss.ids[i]); v != nil {
 			v.Hurry()
 		}
 	}
@@ -142,29 +136,20 @@ func (ss *slots) hurry(registry *views.Registry) {
 
 // stale appends the places of the slots whose views may have other rows than were sent.
 func (ss *slots) stale(registry *views.Registry, places []int) []int {
-	for i, id := range ss.ids {
-		if ss.isStale(registry, id) {
-			places = append(places, i)
-		}
-	}
-	return places
-}
-
-func (ss *slots) isStale(registry *views.Registry, id views.ID) bool {
-	return ss.changed.mayHave(id) || !registry.IsCurrent(id)
+	return registry.Select(ss.ids, &ss.changed, places)
 }
 
 // takeAt gives each slot its view's rows at a tick. It reports whether some view has news of later ticks, or is long overdue
 // with it.
 func (ss *slots) takeAt(registry *views.Registry, tick int64, sets *patch.Sets) (more bool) {
 	stale := ss.stale(registry, make([]int, 0, 32))
-	ss.changed = idFilter{}
+	ss.changed = views.IDFilter{}
 	for _, i := range stale {
 		var set rows.Set
 		if v := registry.View(ss.ids[i]); v != nil {
 			var superseded bool
 			if set, superseded = v.Rows(tick); superseded {
-				ss.changed.add(v.ID())
+				ss.changed.Add(v.ID())
 			}
 			more = more || superseded || v.Lags()
 		} else {

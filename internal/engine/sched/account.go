@@ -22,7 +22,7 @@ type Account struct {
 	clients       smallHeap[*Client] // that have a task waiting, by when their next is due
 	tasks, paused int32              // of all its clients: those that wait, and those of them that are part way through
 	continued     int32              // its large tasks that now have a core
-	place         int32              // in the queue's heap, plus one; 0 while it has no task waiting, or is throttled
+	place         int32              // in the queue's agenda; 0 while it has no task waiting, or is throttled
 	counted       bool               // in Queue.backlogged
 
 	// Prompt says that the account's tasks come before all others for as long as it has no debt.
@@ -61,6 +61,9 @@ func (a *Account) Tasks() int { return int(a.tasks) }
 func (a *Account) covers(now, cost time.Duration) bool {
 	return max(a.paidUntil, now-credit)+cost*usersPerCore <= now
 }
+
+// nextClient is for an account that has a task waiting.
+func (a *Account) nextClient() *Client { return a.clients.heap[0].value }
 
 func (a *Account) isPrompt(now time.Duration) bool { return a.Prompt && a.paidUntil <= now }
 

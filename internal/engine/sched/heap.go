@@ -70,37 +70,3 @@ func (h *smallHeap[T]) remove(place *int32) {
 		*h = smallHeap[T]{}
 	}
 }
-
-// Alarms is a set of values that each fall due at some time. The zero value is empty.
-type Alarms[T any] struct{ heap heap[T] }
-
-// Alarm is one value's place among Alarms. The zero Alarm is not set.
-type Alarm struct{ place int32 }
-
-// Set makes an alarm ring at a time, unless it is set to ring sooner.
-func (a *Alarms[T]) Set(alarm *Alarm, at time.Duration, value T) {
-	if alarm.place == 0 || at < a.heap[alarm.place-1].key {
-		a.heap.set(&alarm.place, at, value)
-	}
-}
-
-// Clear unsets an alarm.
-func (a *Alarms[T]) Clear(alarm *Alarm) { a.heap.remove(&alarm.place) }
-
-// Ring unsets the earliest alarm and returns its value, if its time has come.
-func (a *Alarms[T]) Ring(now time.Duration) (value T, ok bool) {
-	if len(a.heap) == 0 || a.heap[0].key > now {
-		return value, false
-	}
-	first := a.heap[0]
-	a.heap.remove(first.place)
-	return first.value, true
-}
-
-// Next returns when the earliest alarm rings, or latest if that is sooner.
-func (a *Alarms[T]) Next(latest time.Duration) time.Duration {
-	if len(a.heap) == 0 {
-		return latest
-	}
-	return min(a.heap[0].key, latest)
-}

@@ -141,7 +141,7 @@ type Queue struct {
 	// Done counts the work that has been charged, for each Class.
 	Done [classCount]time.Duration
 
-	accounts   heap[*Account] // that have a task waiting and are not throttled, by when their next is due
+	accounts   agenda[*Account] // that have a task waiting and are not throttled, by when their next is due
 	classes    [classCount]backlog
 	paused     int // tasks
 	keepingUp  int // tasks that began in a class that KeepsUp, and have not finished
@@ -275,8 +275,8 @@ func (q *Queue) Cancel(t *Task) {
 // if no task can run, and may if it has only started tasks that had nothing to run: see Idle.
 func (q *Queue) Next() *Fiber {
 	const mostEmptyStarts = 64 // so that the owner can let go of its lock now and then
-	for i := 0; i < mostEmptyStarts && len(q.accounts) > 0; i++ {
-		t := q.accounts[0].value.clients.heap[0].value.next()
+	for i := 0; i < mostEmptyStarts && !q.Idle(); i++ {
+		t := q.accounts.first.value.nextClient().next()
 		isDue := q.HasDue(q.Now)
 		if isDue && q.putsOff(t) {
 			continue
@@ -388,7 +388,7 @@ func (q *Queue) End(f *Fiber) {
 // Charge bills a client and its user for work. Steps need not call it for what they have reported to Spend.
 func (q *Queue) Charge(c *Client, class Class, cost time.Duration) {
 	q.Done[class] += cost
-	c.charge(q.Now, cost, len(q.accounts) > 1 || len(q.accounts) == 1 && c.Account.place == 0, q.backlogged)
+	c.charge(q.Now, cost, q.accounts.count > 1 || q.accounts.count == 1 && c.Account.place == 0, q.backlogged)
 	q.reorder(c)
 }
 
@@ -466,9 +466,9 @@ func (q *Queue) reorder(c *Client) {
 	case len(a.clients.heap) == 0, q.throttles(a):
 		q.accounts.remove(&a.place)
 	case a.isPrompt(q.Now):
-		q.accounts.set(&a.place, q.Now-q.Late()-1, a)
+		q.accounts.set(&a.place, q.Now-q.Late()-1, a, q.Now)
 	default:
-		q.accounts.set(&a.place, max(a.clients.heap[0].key, a.paidUntil), a)
+		q.accounts.set(&a.place, max(a.clients.heap[0].key, a.paidUntil), a, q.Now)
 	}
 	if counts := a.place != 0 && a.backlogged(); counts && !a.counted {
 		q.backlogged, a.counted = q.backlogged+1, true
@@ -481,10 +481,10 @@ func (q *Queue) reorder(c *Client) {
 func (q *Queue) throttles(a *Account) bool { return a.continued >= fewCores && q.retainsMuch(a) }
 
 // Idle reports whether there is no task for another core to take.
-func (q *Queue) Idle() bool { return len(q.accounts) == 0 }
+func (q *Queue) Idle() bool { return q.accounts.count == 0 }
 
 // HasDue reports whether a user whose turn was due by some time is still waiting for it.
-func (q *Queue) HasDue(by time.Duration) bool { return len(q.accounts) > 0 && q.accounts[0].key <= by }
+func (q *Queue) HasDue(by time.Duration) bool { return !q.Idle() && q.accounts.first.key <= by }
 
 // HasUpkeep reports whether any task that follows from commits has yet to finish.
 func (q *Queue) HasUpkeep() bool {
@@ -535,10 +535,10 @@ func (q *Queue) Behind() time.Duration {
 // Late returns for how long the first user's turn has been overdue. This is the node's measure of pressure. Users who are
 // over their share cannot raise it, because their tasks are not yet due.
 func (q *Queue) Late() time.Duration {
-	if len(q.accounts) == 0 {
+	if q.Idle() {
 		return 0
 	}
-	return max(q.Now-q.accounts[0].key, 0)
+	return max(q.Now-q.accounts.first.key, 0)
 }
 
 // Close ends the queue's spare coroutines. Every task must have finished or been cancelled.

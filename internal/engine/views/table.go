@@ -120,3 +120,20 @@ func (r *Registry) IsCurrent(id ID) bool {
 }
 
 func (t *viewTable) isCurrent(id ID) bool { return t.unsettled[id/64]&(1<<(id%64)) == 0 }
+
+// IDFilter is a Bloom filter of IDs, with one hash function.
+type IDFilter [4]uint64
+
+// Add puts an ID in the filter.
+func (f *IDFilter) Add(id ID) { f[id/64%4] |= 1 << (id % 64) }
+
+// Select appends the places in a list of the IDs whose views are not current, or that a filter may have.
+func (r *Registry) Select(ids []ID, also *IDFilter, places []int) []int {
+	unsettled, anyLarge := r.views.unsettled, len(r.large.all) > 0
+	for i, id := range ids {
+		if (unsettled[id/64]|also[id/64%4])&(1<<(id%64)) != 0 || anyLarge && !r.IsCurrent(id) {
+			places = append(places, i)
+		}
+	}
+	return places
+}
