@@ -104,7 +104,7 @@ func (a *arrival) reviewTurn(g *Group) {
 func (h *Hub) newGroup(u *user, claims query.Values, a *arrival) *Group {
 	g := &Group{hub: h, user: u, claims: claims, arrival: a}
 	g.opening.Account, g.upkeep.Account = &u.Account, &u.upkeep
-	g.task.Job, g.schema = g, joinSchema(h.schemas)
+	g.task.Job, g.task.Flocks, g.schema = g, true, joinSchema(h.schemas)
 	g.patcher = patcher{group: g, hub: h}
 	g.planChores(h.now() + loadingReview)
 	return g
@@ -224,6 +224,7 @@ func (g *Group) Prefetch() {
 	if u := g.user; u != nil { // see mapped.Prefetch
 		mapped.Prefetch(&u.bytes, 1)
 	}
+	mapped.Prefetch(g.patcher.unsent, 1)
 	mapped.PrefetchBehind(g.patcher.socket, socketLines)
 	g.patcher.slots.prefetch()
 }

@@ -18,12 +18,14 @@ import (
 // view is not current or its ID is among the changed. While a subscription is being bound to other views, its slots may have
 // the IDs of views that it has released. No patch takes rows then (patcher.cut).
 type slots struct {
-	changed views.IDFilter
-	ids     []views.ID     // of the views; 0 for a slot without one
-	sent    []rows.Set     // each with a reference
-	tables  []patch.Tables // of those
-	owners  []owner
-	size    int // the sum of countsFor over the sent sets
+	changed  views.IDFilter
+	ids      []views.ID     // of the views; 0 for a slot without one
+	sent     []rows.Set     // each with a reference
+	tables   []patch.Tables // of those
+	owners   []owner
+	size     int // the sum of countsFor over the sent sets
+	filled   int // how many of tables are not 0
+	sketches patch.Sketches
 }
 
 // owner says which subscription a slot belongs to. It is noOwner if the slot is free, or will be once the client is told that
@@ -173,7 +175,8 @@ func (ss *slots) takeInPlace(sets *patch.Sets) {
 
 func (ss *slots) replace(i int, set rows.Set, sets *patch.Sets) {
 	if old := ss.sent[i]; old != set {
-		ss.tables[i] = patch.TablesOf(set.Tables())
+		tables := patch.TablesOf(set.Tables())
+		ss.filled, ss.tables[i] = ss.filled+int(bit(tables != 0)-bit(ss.tables[i] != 0)), tables
 		ss.size += countsFor(set) - countsFor(old)
 		ss.sent[i] = set.Retain()
 		sets.Replace(i, old)
@@ -194,7 +197,8 @@ func (ss *slots) release(task *sched.Task) {
 // lend gives the list of sent sets to a patch, and then removes the free slots at its end. The patch needs no copy, since
 // only the group's own task writes to that list.
 func (ss *slots) lend(sets *patch.Sets) {
-	sets.After, sets.Tables = ss.sent, ss.tables
+	ss.sketches.Fit(ss.filled)
+	sets.After, sets.Tables, sets.Sketches = ss.sent, ss.tables, ss.sketches
 	slices.SortFunc(sets.Replaced, func(a, b patch.Replaced) int { return a.Place - b.Place }) // they may come from several passes
 	n := len(ss.ids)
 	for n > 0 && ss.ids[n-1] == 0 && ss.isFree(n-1) {

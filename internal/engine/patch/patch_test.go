@@ -148,6 +148,7 @@ func TestAPatchIsTheDifferenceBetweenTwoUnions(t *testing.T) {
 		for i := range w.db {
 			w.write(i)
 		}
+		var sketches Sketches
 		for range 40 {
 			before, version := w.views, w.version
 			for range 1 + w.IntN(3) {
@@ -156,7 +157,10 @@ func TestAPatchIsTheDifferenceBetweenTwoUnions(t *testing.T) {
 			from, to := union(before), union(w.views)
 
 			p := &protocol.Patch{Digest: from.digest()}
-			check(t, "a change", p, m.Diff(p, between(before, w.views)), from, to, nil)
+			sets := between(before, w.views)
+			sketches.Fit(len(before))
+			sets.Sketches = sketches
+			check(t, "a change", p, m.Diff(p, sets), from, to, nil)
 
 			var record Record
 			m.Keys(&record, before)

@@ -30,7 +30,8 @@ type unsure struct {
 type place struct {
 	before, after rows.Set
 	tables        Tables
-	known         *look // if the difference has it
+	known         *look   // if the difference has it
+	sketch        *sketch // to be made, unless it is nil
 }
 
 func (p *place) move() move { return move{p.before.ID(), p.after.ID()} }
@@ -39,7 +40,7 @@ func (p *place) move() move { return move{p.before.ID(), p.after.ID()} }
 type look struct {
 	move
 	stays []int32
-	rows  int // that a group is charged for
+	rows  int // of the set after
 }
 
 // mostLooks bounds what a difference remembers, and so the search in that.
@@ -67,7 +68,12 @@ func (m *Maker) lookInOthers(d *difference, sets *Sets) (staying bitmap) {
 	if d.tables == 0 {
 		return nil
 	}
-	m.choosePlaces(d, sets)
+	many := fewUnsure.ExceededBy(len(d.unsure))
+	if many {
+		m.choosePlaces(d, sets, nil)
+	} else {
+		m.countEach(m.choosePlaces(d, sets, sets.Sketches) * len(d.unsure))
+	}
 	m.staying = append(m.staying[:0], make(bitmap, len(d.changes)/64+1)...)
 	m.looks, m.stays = m.looks[:0], m.stays[:0]
 	filter := keyFilter{spare: &m.mayBe, unsure: d.unsure}
@@ -80,7 +86,9 @@ func (m *Maker) lookInOthers(d *difference, sets *Sets) (staying bitmap) {
 		for _, c := range l.stays {
 			m.staying[c/64] |= 1 << (c % 64)
 		}
-		m.count(l.rows, 0)
+		if many {
+			m.count(min(l.rows, len(d.unsure)), 0)
+		}
 	}
 	if filter.release(); !d.searched {
 		d.looks, d.searched = keep(&m.recent.looks, m.looks[:min(len(m.looks), mostLooks)]), true
@@ -91,27 +99,43 @@ func (m *Maker) lookInOthers(d *difference, sets *Sets) (staying bitmap) {
 	return m.staying
 }
 
-// choosePlaces lists the places in which a row may stay, and starts to fetch the sets that have to be read.
-func (m *Maker) choosePlaces(d *difference, sets *Sets) {
+// choosePlaces lists the places in which a row may stay, and starts to fetch the sets that have to be read. It returns
+// how many there would be without the sketches, since a price must not depend on what is remembered.
+func (m *Maker) choosePlaces(d *difference, sets *Sets, sketches Sketches) (priced int) {
+	sketches.prefetch()
 	m.places = m.places[:0]
 	replaced := sets.Replaced
 	for i, tables := range sets.Tables {
-		if tables&d.tables == 0 {
+		if tables == 0 {
 			continue
 		}
 		p := place{before: sets.After[i], after: sets.After[i], tables: tables}
+		if len(sketches) > 0 {
+			p.sketch, sketches = &sketches[0], sketches[1:]
+		}
+		if tables&d.tables == 0 {
+			continue
+		}
 		for ; len(replaced) > 0 && replaced[0].Place <= i; replaced = replaced[1:] {
 			if replaced[0].Place == i {
-				p.before = replaced[0].Old
+				p.before, p.sketch = replaced[0].Old, nil // it is likely to change again
 			}
 		}
 		if p.before == (rows.Set{}) {
 			continue
-		} else if p.known = d.look(p.move()); p.known == nil {
+		}
+		if priced++; p.sketch != nil && p.sketch.of == p.after.ID() {
+			if !p.sketch.mayHave(d.unsure, tables) {
+				continue
+			}
+			p.sketch = nil
+		}
+		if p.known = d.look(p.move()); p.known == nil {
 			p.after.Prefetch()
 		}
 		m.places = append(m.places, p)
 	}
+	return priced
 }
 
 // lookIn looks for the unsure changes in one place, or for its rows among the changes if that is quicker.
@@ -143,7 +167,10 @@ func (m *Maker) lookIn(p *place, filter *keyFilter) look {
 			}
 		}
 	}
-	return look{p.move(), m.stays[start:], min(p.after.Len(), len(all))}
+	if p.sketch != nil {
+		p.sketch.make(p.after)
+	}
+	return look{p.move(), m.stays[start:], p.after.Len()}
 }
 
 func compareKey(u unsure, key rows.Key) int { return cmp.Compare(u.key, key) }

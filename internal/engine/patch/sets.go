@@ -13,6 +13,7 @@ type Sets struct {
 	After    []rows.Set
 	Tables   []Tables       // of each of After
 	Replaced []Replaced     // sorted by place
+	Sketches Sketches       // of the group, which the Maker changes; optional
 	Retainer *rows.Retainer // of the step that makes the patch
 }
 

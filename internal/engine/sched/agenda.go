@@ -13,7 +13,7 @@ type agenda[T any] struct {
 	first member[T] // a copy of the one with the least key, if there is any
 	count int
 	heap  heap[T]
-	lanes [2]lane[T] // for members that were due when they came, and for the others
+	lanes [2]lane[T]
 }
 
 // lane is some members in the order of their keys. One that has left from the middle leaves a gap, which has no place.
@@ -58,19 +58,22 @@ func (a *agenda[T]) find(place int32) (*member[T], *lane[T]) {
 	return &l.members[(uint32(^place>>1)-l.shifted)%laneNumbers], l
 }
 
-// set adds a member, or gives it another key.
-func (a *agenda[T]) set(place *int32, key time.Duration, value T, now time.Duration) {
+const noLane = -1
+
+// set adds a member, or gives it another key. It takes the number of the lane to try, or noLane.
+func (a *agenda[T]) set(place *int32, key time.Duration, value T, number int32) {
 	if *place != 0 {
-		if m, _ := a.find(*place); m.key == key {
+		if m, l := a.find(*place); m.key == key {
+			return
+		} else if l == nil && number == noLane {
+			a.heap.set(place, key, value)
+			a.first = a.least()
 			return
 		}
 		a.remove(place)
 	}
-	var number int32
-	if key > now {
-		number = 1
-	}
-	if l := &a.lanes[number]; l.takes(key) {
+	if number != noLane && a.lanes[number].takes(key) {
+		l := &a.lanes[number]
 		*place = ^(int32((l.shifted+uint32(len(l.members)))%laneNumbers)<<1 | number)
 		l.members = append(l.members, member[T]{key, place, value})
 	} else {
@@ -139,7 +142,7 @@ func (a *Alarms[T]) Set(alarm *Alarm, at time.Duration, value T) {
 			return
 		}
 	}
-	a.agenda.set(&alarm.place, at, value, at)
+	a.agenda.set(&alarm.place, at, value, 0)
 }
 
 // Clear unsets an alarm.

@@ -64,6 +64,8 @@ type Task struct {
 	Last bool
 	// Follows says that the task's work was begun by its last step, and so is not to be put off. The job keeps it current.
 	Follows bool
+	// Flocks says that the job's tasks come by the hundred, in the order of their due times, as patches do.
+	Flocks bool
 	// Size is about how much work the task will be, for each client that waits for it. The job keeps it current.
 	Size Size
 	// Worth is for how long a repair keeps its place between slices, since so many clients wait for it. The job keeps it current.
@@ -466,9 +468,10 @@ func (q *Queue) reorder(c *Client) {
 	case len(a.clients.heap) == 0, q.throttles(a):
 		q.accounts.remove(&a.place)
 	case a.isPrompt(q.Now):
-		q.accounts.set(&a.place, q.Now-q.Late()-1, a, q.Now)
+		q.accounts.set(&a.place, q.Now-q.Late()-1, a, noLane)
 	default:
-		q.accounts.set(&a.place, max(a.clients.heap[0].key, a.paidUntil), a, q.Now)
+		due := max(a.clients.heap[0].key, a.paidUntil)
+		q.accounts.set(&a.place, due, a, q.laneOf(t, due))
 	}
 	if counts := a.place != 0 && a.backlogged(); counts && !a.counted {
 		q.backlogged, a.counted = q.backlogged+1, true

@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"iter"
 	"math/bits"
+	"slices"
 )
 
 // ID names a view for as long as that has a subscriber. No view has the ID 0.
@@ -129,11 +130,26 @@ func (f *IDFilter) Add(id ID) { f[id/64%4] |= 1 << (id % 64) }
 
 // Select appends the places in a list of the IDs whose views are not current, or that a filter may have.
 func (r *Registry) Select(ids []ID, also *IDFilter, places []int) []int {
-	unsettled, anyLarge := r.views.unsettled, len(r.large.all) > 0
-	for i, id := range ids {
-		if (unsettled[id/64]|also[id/64%4])&(1<<(id%64)) != 0 || anyLarge && !r.IsCurrent(id) {
-			places = append(places, i)
+	if len(r.large.all) > 0 {
+		for i, id := range ids {
+			if also[id/64%4]&(1<<(id%64)) != 0 || !r.IsCurrent(id) {
+				places = append(places, i)
+			}
+		}
+		return places
+	}
+	for start := 0; start < len(ids); start += 64 {
+		for found := selected(ids[start:min(start+64, len(ids))], r.views.unsettled, also); found != 0; found &= found - 1 {
+			places = append(places, start+bits.TrailingZeros64(found))
 		}
 	}
 	return places
+}
+
+// selected returns a bit for each of up to 64 IDs. Every patch runs this loop several times, so it has no branch.
+func selected(ids []ID, unsettled []uint64, also *IDFilter) (found uint64) {
+	for _, id := range slices.Backward(ids) {
+		found = found<<1 | (unsettled[id/64]|also[id/64%4])>>(id%64)&1
+	}
+	return found
 }
