@@ -1,6 +1,7 @@
 package patch
 
 import (
+	"bytes"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/resume"
 	"github.com/levada-sync/levada/internal/store/storetest"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -218,5 +220,94 @@ func TestAChangeAmongLargeViewsLooksAtFewRowsAndALargePatchPauses(t *testing.T) 
 	}
 	if m.Diff(new(protocol.Patch), between(make([]rows.Set, views), after)); pauses < views*size/4096 {
 		t.Errorf("a patch of %d rows paused %d times", views*size, pauses)
+	}
+}
+
+// Groups have some of the same views in different places, and have been sent different versions of them.
+func TestGroupsShareADifferenceAndGetWhatEachWouldAlone(t *testing.T) {
+	type group struct {
+		views    []int
+		sent     []rows.Set
+		sketches Sketches
+	}
+	var pauses []int
+	pause := func(rows, bytes int) { pauses = append(pauses, rows, bytes) }
+	diff := func(m *Maker, sets *Sets, digest uint32) (p *protocol.Patch, moved int, frame []byte, price []int) {
+		p, pauses = &protocol.Patch{Digest: digest}, nil
+		moved = m.Diff(p, sets)
+		frame = p.Append(nil)
+		pause(m.Reset())
+		return p, moved, frame, pauses
+	}
+	shared, patches := Maker{Pause: pause}, 0
+	for seed := range uint64(40) {
+		release := threshold.Lower(seed % 2 * seed)
+		w := &world{Rand: rand.New(rand.NewPCG(seed, 2)), db: make([]rows.Row, 20+8*seed), views: make([]rows.Set, 5)}
+		w.cache = rows.NewTable(rows.Hasher{Seed: seed, Distinct: []uint64{0, 0, 5}[seed%3]})
+		for i := range w.db {
+			w.write(i)
+		}
+		groups := make([]group, 20)
+		for i := range groups {
+			groups[i].views = w.Perm(len(w.views))[:3+w.IntN(3)]
+			groups[i].sent = make([]rows.Set, len(groups[i].views))
+		}
+		for range 20 {
+			w.step()
+			for i := range groups[:len(groups)-w.IntN(4)] {
+				g, after := &groups[i], []rows.Set(nil)
+				for _, view := range g.views {
+					after = append(after, w.views[view])
+				}
+				from, sets := union(g.sent), between(g.sent, after)
+				_, _, alone, priceAlone := diff(&Maker{Pause: pause}, sets, from.digest())
+				g.sketches.Fit(len(after))
+				sets.Sketches = g.sketches
+				p, moved, frame, price := diff(&shared, sets, from.digest())
+				if err := p.Decode(frame); err != nil || !bytes.Equal(frame, alone) || !slices.Equal(price, priceAlone) {
+					t.Fatalf("seed %d: a patch or its price (%v, alone %v) depends on others: %v", seed, price, priceAlone, err)
+				}
+				check(t, "a change", p, moved, from, union(after), nil)
+				g.sent, patches = after, patches+1
+			}
+		}
+		release()
+	}
+	if made := shared.recent.made; made > patches*3/4 {
+		t.Errorf("%d patches took %d comparisons", patches, made)
+	}
+}
+
+func TestAChangeOfASharedViewIsComparedOnceAndReadsFewOtherSets(t *testing.T) {
+	const groups, ownSets, size = 200, 10, 50
+	table, id := rows.NewTable(rows.Hasher{}), 0
+	grow := func(set rows.Set, by int) rows.Set {
+		var added []rows.Member
+		for range by {
+			id++
+			added = append(added, rows.Member{Count: 1, Row: table.Intern(schema.Tables[1], storetest.IntRow(id, 0), 1)})
+		}
+		set, _ = table.Apply(set, added)
+		return set
+	}
+	shared, own, sketches := grow(rows.Set{}, size), make([][]rows.Set, groups), make([]Sketches, groups)
+	for g := range own {
+		for range ownSets {
+			own[g] = append(own[g], grow(rows.Set{}, size))
+		}
+		sketches[g].Fit(ownSets + 1)
+	}
+	var m Maker
+	for commits := 1; commits <= 2; commits++ {
+		next, read := grow(shared, 1), 0
+		for g := range own {
+			sets := between(append(slices.Clip(own[g]), shared), append(slices.Clip(own[g]), next))
+			sets.Sketches = sketches[g]
+			m.Diff(new(protocol.Patch), sets)
+			read += len(m.looks)
+		}
+		if shared = next; m.recent.made != commits || commits > 1 && read > groups*ownSets/10 {
+			t.Errorf("%d commits took %d comparisons, and the last read %d sets", commits, m.recent.made, read)
+		}
 	}
 }

@@ -12,6 +12,7 @@ type search struct {
 	moves   []move
 	unsure  []unsure
 	places  []place // whose sets have their tables
+	probes  []probe // one for each unsure change, if sketches are asked
 	looks   []look
 	stays   []int32
 	staying bitmap
@@ -103,18 +104,15 @@ func (m *Maker) lookInOthers(d *difference, sets *Sets) (staying bitmap) {
 // how many there would be without the sketches, since a price must not depend on what is remembered.
 func (m *Maker) choosePlaces(d *difference, sets *Sets, sketches Sketches) (priced int) {
 	sketches.prefetch()
-	m.places = m.places[:0]
+	m.places, m.probes = m.places[:0], m.probes[:0]
+	for i := 0; i < len(d.unsure) && len(sketches) > 0; i++ {
+		m.probes = append(m.probes, probeFor(d.unsure[i].key, d.unsure[i].table))
+	}
 	replaced := sets.Replaced
-	for i, tables := range sets.Tables {
-		if tables == 0 {
-			continue
-		}
-		p := place{before: sets.After[i], after: sets.After[i], tables: tables}
-		if len(sketches) > 0 {
-			p.sketch, sketches = &sketches[0], sketches[1:]
-		}
-		if tables&d.tables == 0 {
-			continue
+	for i, number := range sets.having(d.tables) {
+		p := place{before: sets.After[i], after: sets.After[i], tables: sets.Tables[i]}
+		if number < len(sketches) {
+			p.sketch = &sketches[number]
 		}
 		for ; len(replaced) > 0 && replaced[0].Place <= i; replaced = replaced[1:] {
 			if replaced[0].Place == i {
@@ -125,7 +123,7 @@ func (m *Maker) choosePlaces(d *difference, sets *Sets, sketches Sketches) (pric
 			continue
 		}
 		if priced++; p.sketch != nil && p.sketch.of == p.after.ID() {
-			if !p.sketch.mayHave(d.unsure, tables) {
+			if !p.sketch.mayHave(m.probes, p.tables) {
 				continue
 			}
 			p.sketch = nil

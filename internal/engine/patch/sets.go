@@ -2,6 +2,8 @@ package patch
 
 import (
 	"cmp"
+	"iter"
+	"math/bits"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
@@ -33,6 +35,30 @@ func TablesOf(mask uint64) Tables { return Tables(mask | mask>>16 | mask>>32 | m
 type Replaced struct {
 	Place int
 	Old   rows.Set
+}
+
+// having yields each place whose set has some of the tables, and how many sets with rows come before it. It takes 64 at
+// a time without a branch, since no processor could guess which those are.
+func (s *Sets) having(wanted Tables) iter.Seq2[int, int] {
+	return func(yield func(place, number int) bool) {
+		for start, before := 0, 0; start < len(s.Tables); start += 64 {
+			filled, found := masks(s.Tables[start:min(start+64, len(s.Tables))], wanted)
+			for ; found != 0; found &= found - 1 {
+				i := bits.TrailingZeros64(found)
+				if !yield(start+i, before+bits.OnesCount64(filled&(1<<i-1))) {
+					return
+				}
+			}
+			before += bits.OnesCount64(filled)
+		}
+	}
+}
+
+func masks(all []Tables, wanted Tables) (filled, found uint64) {
+	for _, tables := range slices.Backward(all) {
+		filled, found = filled<<1|-uint64(tables)>>63, found<<1|-uint64(tables&wanted)>>63
+	}
+	return filled, found
 }
 
 // before returns the set that a place had before the patch.

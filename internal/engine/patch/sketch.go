@@ -44,9 +44,17 @@ func (s Sketches) prefetch() {
 	}
 }
 
-// inSketch returns the word that stands for a key, and three bits of it. A key's lowest bits are nearly always the same.
-func inSketch(key rows.Key) (word int, bits uint64) {
-	return int(uint64(key) * uint64(len(sketch{}.words)) >> 32), 1<<(key>>10%64) | 1<<(key>>16%64) | 1<<(key>>22%64)
+// probe is the three bits of one word that stand for a row in any sketch.
+type probe struct {
+	bits  uint64
+	word  uint8
+	table Tables
+}
+
+// probeFor leaves out a key's lowest bits, which are nearly always the same.
+func probeFor(key rows.Key, table Tables) probe {
+	word := uint64(key) * uint64(len(sketch{}.words)) >> 32
+	return probe{1<<(key>>10%64) | 1<<(key>>16%64) | 1<<(key>>22%64), uint8(word), table}
 }
 
 func (s *sketch) make(set rows.Set) {
@@ -58,16 +66,16 @@ func (s *sketch) make(set rows.Set) {
 	}
 	for page := range set.Pages() {
 		for _, r := range page {
-			word, bits := inSketch(r.Key)
-			s.words[word] |= bits
+			p := probeFor(r.Key, 0)
+			s.words[p.word] |= p.bits
 		}
 	}
 }
 
 // mayHave reports false if the set, which has only some tables, has none of some rows.
-func (s *sketch) mayHave(all []unsure, tables Tables) bool {
-	for _, u := range all {
-		if word, bits := inSketch(u.key); s.words[word]&bits == bits && u.table&tables != 0 {
+func (s *sketch) mayHave(probes []probe, tables Tables) bool {
+	for _, p := range probes {
+		if p.bits&^s.words[p.word]|uint64(p.table&^tables) == 0 {
 			return true
 		}
 	}
