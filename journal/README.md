@@ -1037,5 +1037,6 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3400](3400-a-transport-is-judged-by-its-messages.md) A transport is judged by its messages
 - [3420](3420-a-record-against-every-promise.md) A record against every promise
 - [3500](3500-moves-in-turn-waits-at-once.md) Fences move in turn, and wait at once
+- [3540](3540-a-shared-view-is-compared-once.md) A shared view is compared once
 - [3580](3580-collecting-less-often.md) Collecting less often
 - [3520](3520-a-delay-ends-with-a-tick.md) A delay ends with a tick

@@ -52,7 +52,7 @@ func (r *round) poll(q *sched.Queue, repaired func(), later time.Duration) time.
 // endIdleDelays queues the patches whose delays would end before the next tick. Nothing more can join them.
 func (h *Hub) endIdleDelays() {
 	for until := h.Pacer.NextTick(); ; {
-		g, ok := h.patchAlarms.Ring(until)
+		g, ok := h.ringPatchAlarm(until)
 		if !ok {
 			return
 		}

@@ -1,12 +1,12 @@
 // Package patch turns the results of a client group's views into patches and records.
 //
-// A group's replica is the union of some immutable sets of rows, one for each of its views. Nothing is stored for each
+// A group's replica is the union of some immutable sets of rows, one for each of its views. No count is stored for a
 // row: to make a patch, a Maker compares each set that the client was last sent with that view's present set, and then
 // looks for each row that came or went in the group's other sets. The reference counts are thus derived when they are
-// needed, and a client of a shared list of 10,000 rows costs the node eight bytes.
+// needed, and a client of a shared list of 10,000 rows costs the node under a hundred bytes.
 //
 // Groups that go from the same sets to the same sets share the comparison (difference.go). Each adds only its position,
-// its digest, and the looks in the sets that are its own.
+// its digest, and a look in the sets that are its own, of which sketches rule out most (sketch.go).
 //
 // Every result and every price here is a function of the arguments. One goroutine at a time may use a Maker.
 package patch

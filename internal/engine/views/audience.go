@@ -157,14 +157,15 @@ func (a *audience) tellStateChanged() {
 	}
 }
 
-// tellRowsChanged fetches each subscriber, and then its account, while it tells earlier ones. They are far apart in memory.
+// tellRowsChanged fetches each subscriber while it tells earlier ones, since they are far apart in memory. In a burst
+// it fetches their accounts too. Other news for many is mostly delayed, and so needs no account yet.
 func (a *audience) tellRowsChanged(id ID, news News, arrived time.Duration) {
-	const ahead, subscriberLines = 3, 6
+	const ahead, subscriberLines = 4, 6
 	for i, all := -2*ahead, a.subscribers(); i < len(all); i++ {
 		if next := i + 2*ahead; next < len(all) {
 			mapped.PrefetchBehind(all[next].Subscriber, subscriberLines)
 		}
-		if next := i + ahead; 0 <= next && next < len(all) {
+		if next := i + ahead; news == BulkNews && 0 <= next && next < len(all) {
 			all[next].Payer(sched.Upkeep).Prefetch()
 		}
 		if i >= 0 && all[i].watch == nil {
