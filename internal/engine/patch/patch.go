@@ -193,7 +193,8 @@ func (m *Maker) Reset() (rows, bytes int) {
 	m.changes.reset()
 	m.releasePuts()
 	m.toPut = m.toPut[:0]
-	if max(cap(m.changes.list), cap(m.recent.changes)) > mostKeptRows || cap(m.deletes)+cap(m.edits)+cap(m.edit) > mostKeptBytes {
+	if max(cap(m.changes.list), cap(m.recent.changes)) > mostKeptRows ||
+		cap(m.deletes)+cap(m.edits)+cap(m.edit) > mostKeptBytes {
 		*m = Maker{Pause: m.Pause}
 	}
 	return rows, bytes

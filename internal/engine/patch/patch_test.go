@@ -265,7 +265,7 @@ func TestGroupsShareADifferenceAndGetWhatEachWouldAlone(t *testing.T) {
 				sets.Sketches = g.sketches
 				p, moved, frame, price := diff(&shared, sets, from.digest())
 				if err := p.Decode(frame); err != nil || !bytes.Equal(frame, alone) || !slices.Equal(price, priceAlone) {
-					t.Fatalf("seed %d: a patch or its price (%v, alone %v) depends on others: %v", seed, price, priceAlone, err)
+					t.Fatalf("seed %d: a patch or its price (%v, alone %v) differs: %v", seed, price, priceAlone, err)
 				}
 				check(t, "a change", p, moved, from, union(after), nil)
 				g.sent, patches = after, patches+1

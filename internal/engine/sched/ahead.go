@@ -12,8 +12,8 @@ type Prefetcher interface{ Prefetch() }
 // TaskCacheLines is how much of a job, from its Task on, is fetched ahead.
 const TaskCacheLines = 14
 
-// laneOf returns the lane for the account of a task, which may be nil. Tasks that are not yet due have one of their own,
-// or a burst's would keep all later patches out.
+// laneOf returns the lane for the account of a task, which may be nil. Tasks that are not yet due have one of their
+// own, or a burst's would keep all later patches out.
 func (q *Queue) laneOf(t *Task, due time.Duration) int32 {
 	switch {
 	case t == nil || !t.Flocks:

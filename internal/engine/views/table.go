@@ -139,7 +139,8 @@ func (r *Registry) Select(ids []ID, also *IDFilter, places []int) []int {
 		return places
 	}
 	for start := 0; start < len(ids); start += 64 {
-		for found := selected(ids[start:min(start+64, len(ids))], r.views.unsettled, also); found != 0; found &= found - 1 {
+		some := ids[start:min(start+64, len(ids))]
+		for found := selected(some, r.views.unsettled, also); found != 0; found &= found - 1 {
 			places = append(places, start+bits.TrailingZeros64(found))
 		}
 	}
