@@ -139,7 +139,7 @@ func (in *instance) poll() {
 const (
 	// batchTime is about how much work a worker takes at once, so that tiny tasks share the cost of the lock.
 	batchTime = 100 * time.Microsecond
-	// wakeTime is the backlog for which one more worker is woken. Waking a core costs about as much as a few tasks do.
+	// wakeTime is the least backlog for which one more worker is woken. Waking a core costs about as much as a few tasks do.
 	wakeTime = 300 * time.Microsecond
 	// rushTime is the backlog from which the process needs all its cores at once.
 	rushTime = 20 * time.Millisecond
@@ -155,7 +155,9 @@ func (in *instance) dispatch() {
 	if backlog == 0 && !in.env.Rows.HasGarbage() {
 		return
 	}
-	for wanted := min(in.unsure+1+int(backlog/wakeTime), in.config.Workers); in.awake < wanted; in.awake++ {
+	// While ticks are far apart, a round gains nothing by ending in a small part of that time.
+	perWorker := wakeTime + max(time.Duration(in.tickGap.Load())-pace.Beat, 0)/4
+	for wanted := min(in.unsure+1+int(backlog/perWorker), in.config.Workers); in.awake < wanted; in.awake++ {
 		in.work.Signal()
 	}
 	if backlog > rushTime || in.hub.Views().IsMatching() {

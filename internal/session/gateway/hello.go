@@ -284,7 +284,7 @@ func (c *arrival) welcome(hello *protocol.Hello) (*standing, error) {
 	if c.announced = w.SchemaID; hello.Parts {
 		c.socket.SendInParts()
 	}
-	c.socket.line.Store(new(w.Line))
+	c.socket.line.Store(c.server.shareLine(w.Line))
 	c.socket.Send(w)
 	return node, nil
 }

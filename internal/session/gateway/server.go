@@ -69,6 +69,7 @@ type Server struct {
 	toSteer     atomic.Int64
 	toShed      atomic.Int64
 	elsewhere   atomic.Pointer[func() string]
+	line        atomic.Pointer[string] // see shareLine
 
 	punctuality    punctuality
 	unfit          atomic.Pointer[string]

@@ -15,13 +15,15 @@ import (
 // socket is a session's connection, and a group.Socket. It adds to the sending side what a close means for the
 // goroutine that reads.
 type socket struct {
-	egress.Socket
+	// What a patch reads comes first, since the engine fetches that ahead.
 	session *session
+	line    atomic.Pointer[string] // that the client was last told; from Server.shareLine
+	courier *courier               // nil unless the client takes parts; set before the engine gets the socket
+	egress.Socket
+
 	ctx     context.Context // ends when the socket closes
 	cancel  context.CancelFunc
-	confirm func()                 // if set, closes the socket of a client that the ledger seems to be behind
-	line    atomic.Pointer[string] // that the client was last told
-	courier *courier               // nil unless the client takes parts; set before the engine gets the socket
+	confirm func() // if set, closes the socket of a client that the ledger seems to be behind
 
 	mu     sync.Mutex // orders a close against parking, and against a new deadline
 	parked func()     // what to run at input or a close; nil while the session runs
@@ -46,7 +48,7 @@ func (s *socket) Send(m protocol.Message) {
 // SendPatch first tells the client if the line has changed. The node's latest is valid for every earlier version too.
 func (s *socket) SendPatch(frame []byte, burst bool) {
 	if told, line := s.line.Load(), s.session.server.cfg.History().Line; told != nil && *told != line {
-		s.line.Store(new(line))
+		s.line.Store(s.session.server.shareLine(line))
 		s.Socket.Send(&protocol.Line{Line: line})
 	}
 	if s.courier != nil {
@@ -54,6 +56,16 @@ func (s *socket) SendPatch(frame []byte, burst bool) {
 	} else {
 		s.Socket.SendPatch(frame, burst)
 	}
+}
+
+// shareLine returns one copy of a line for all sockets. Each patch reads it, so it should be in the processor's cache.
+func (s *Server) shareLine(line string) *string {
+	shared := s.line.Load()
+	if shared == nil || *shared != line {
+		shared = new(line)
+		s.line.Store(shared)
+	}
+	return shared
 }
 
 // judgeSession leaves it to Postgres why the engine has found no session.
