@@ -70,29 +70,21 @@ func (c *Client) conditionsOf(ops []Op) (conditions []protocol.Op, _ error) {
 		if basis := c.formerBasis(o, answers); basis != "" {
 			c.core.MadeOn(basis)
 		}
-		first := len(conditions)
+		var own []protocol.Op
+		expected := protocol.Op{Expect: o.op.Table(), Row: map[string]json.RawMessage{}, Types: map[string]string{}}
 		for _, column := range o.unchanged {
 			part, err := c.expectation(o, column, answers)
 			if err != nil {
 				return nil, fmt.Errorf("write: %w", err)
 			}
-			// Two queries may have handed the app a row's columns at different moments.
-			at := slices.IndexFunc(conditions[first:], func(op protocol.Op) bool { return slices.Equal(op.After, part.After) })
-			if at < 0 {
-				at = len(conditions) - first
-				conditions = append(conditions, protocol.Op{
-					Expect: o.op.Table(), Row: maps.Clone(key.Row), Types: map[string]string{}, After: part.After,
-				})
-				maps.Copy(conditions[first+at].Types, key.Types)
-			}
-			maps.Copy(conditions[first+at].Row, part.Row)
-			maps.Copy(conditions[first+at].Types, part.Types)
-			if whole := &conditions[first+at]; whole.Confirmed == nil {
-				whole.Confirmed = part.Confirmed
-			} else {
-				maps.Copy(whole.Confirmed, part.Confirmed)
-			}
+			own = withPart(own, key, part)
+			maps.Copy(expected.Row, part.Row)
+			maps.Copy(expected.Types, part.Types)
 		}
+		if stale, has := c.core.StaleRow(o.op, expected, o.unchanged); has && (len(own[0].After) > 0 || c.isCopy(o, answers)) {
+			own = c.widened(own, key, o, stale, answers)
+		}
+		conditions = append(conditions, own...)
 		if sources := c.sourcesOf(o, answers); len(sources) > 0 {
 			conditions = append(conditions, protocol.Op{Expect: o.op.Table(), Row: key.Row, Types: key.Types, After: sources})
 		}
@@ -100,11 +92,53 @@ func (c *Client) conditionsOf(ops []Op) (conditions []protocol.Op, _ error) {
 	return conditions, nil
 }
 
+// withPart adds a condition on one column to those on a row. Two queries may have handed the app its columns at different moments.
+func withPart(conditions []protocol.Op, key, part protocol.Op) []protocol.Op {
+	at := slices.IndexFunc(conditions, func(op protocol.Op) bool { return slices.Equal(op.After, part.After) })
+	if at < 0 {
+		at = len(conditions)
+		conditions = append(conditions, protocol.Op{Expect: key.Table(), Row: maps.Clone(key.Row), Types: map[string]string{}, After: part.After})
+		maps.Copy(conditions[at].Types, key.Types)
+	}
+	whole := &conditions[at]
+	maps.Copy(whole.Row, part.Row)
+	maps.Copy(whole.Types, part.Types)
+	if whole.Confirmed == nil {
+		whole.Confirmed = part.Confirmed
+	} else {
+		maps.Copy(whole.Confirmed, part.Confirmed)
+	}
+	return conditions
+}
+
+// widened also compares the columns that an operation replaces, as far as they were shown, since the compared ones cannot
+// vouch for them. A copy's value that the operation gives may be a draft's, and not one that the app was shown.
+func (c *Client) widened(conditions []protocol.Op, key protocol.Op, o Op, stale replica.Showing, answers []core.Answer) []protocol.Op {
+	isCopy := c.isCopy(o, answers)
+	for _, column := range c.core.Replaced(o.op, o.unchanged) {
+		part, err := c.expectation(o, column, answers)
+		if sight, has := stale.Seen(column); has && (err != nil || isCopy && c.core.IsGiven(o.op, o.asSeen(), column)) {
+			part, err = literalOf(column, sight, conditions[0].After)
+		}
+		if err == nil {
+			conditions = withPart(conditions, key, part)
+		}
+	}
+	return conditions
+}
+
+// isCopy reports whether the seen row has only its values to tell which writes it showed.
+func (c *Client) isCopy(o Op, answers []core.Answer) bool {
+	if o.seen == nil || o.seen.row != nil || o.seen.Pending != (Span{}) {
+		return false
+	}
+	_, isHanded := c.pendingIn(o, answers)
+	return !isHanded
+}
+
 // sourcesOf returns the writes that a copy of a row may have shown. They must be saved, but excuse no change.
 func (c *Client) sourcesOf(o Op, answers []core.Answer) []string {
-	if o.seen == nil || o.seen.row != nil || o.seen.Pending != (Span{}) {
-		return nil
-	} else if _, isHanded := c.pendingIn(o, answers); isHanded {
+	if !c.isCopy(o, answers) {
 		return nil
 	}
 	return c.core.Sources(o.op, o.asSeen(), o.unchanged)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -37,12 +38,53 @@ type editor struct {
 	*user
 	table string
 	query *client.Query
+
+	options client.Options
 }
 
 func (w *world) editor(person int, table string, options client.Options) editor {
 	u := w.connect(person, options)
 	w.must(u.CatchUp(w.ctx()))
-	return editor{u, table, u.complete(`{"from": "`+table+`"}`, nil)}
+	return editor{u, table, u.complete(`{"from": "`+table+`"}`, nil), options}
+}
+
+func (w *world) storingEditor(person int, table string) editor {
+	return w.editor(person, table, client.Options{Storage: client.File(filepath.Join(w.TempDir(), "state"))})
+}
+
+func (w *world) restarted(e editor) editor {
+	e.Close()
+	return w.editor(e.person, e.table, e.options)
+}
+
+func (w *world) discardAll(e editor) {
+	for _, k := range e.KeptWrites() {
+		w.must(k.Discard())
+	}
+}
+
+// form gives an operation the row on which it was made.
+type form func(client.Op) client.Op
+
+func formOf(row client.Row) form { return func(op client.Op) client.Op { return op.Seen(row) } }
+
+func formOfCopy(literals string) form {
+	return func(op client.Op) client.Op { return op.RawSeen(copyOf(literals)) }
+}
+
+// literalsOf has some of the columns of the row 1.
+func literalsOf(row client.Row, columns ...string) string {
+	values := map[string]any{}
+	for _, column := range columns {
+		values[column] = row.Get(column)
+	}
+	values["id"] = "1"
+	text, _ := json.Marshal(values) // cannot fail
+	return string(text)
+}
+
+func (w *world) fetched(table string) string {
+	return w.value(`SELECT to_jsonb(t) || '{"id": "1"}' FROM ` + table + " t")
 }
 
 func (e editor) shown() client.Row { return e.query.Result().Rows[0] }
@@ -78,7 +120,7 @@ func (w *world) retry(e editor, write *client.Write, anyway bool) *client.Write 
 }
 
 // opOfStep takes the words of a case's write, insert or delete.
-func (w *world) opOfStep(table string, words []string, forms map[string]client.Row) client.Op {
+func (w *world) opOfStep(table string, words []string, forms map[string]form) client.Op {
 	values := client.Values{"id": "1"}
 	makeOp := map[string]func(string, client.Values) client.Op{"write": client.Update, "insert": client.Insert, "delete": client.Delete}[words[0]]
 	if words[0] == "delete" {
@@ -90,7 +132,7 @@ func (w *world) opOfStep(table string, words []string, forms map[string]client.R
 		op = op.IfUnchanged(strings.Split(words[4], ",")...)
 	}
 	if len(words) > 5 {
-		op = op.Seen(forms[words[5]])
+		op = forms[words[5]](op)
 	}
 	return op
 }
@@ -101,8 +143,8 @@ func TestTheSharedCasesOfConditions(t *testing.T) {
 		steps, readsAgain := strings.Split(strings.TrimSpace(text), "\n"), i < len(cases)
 		table, _, _ := strings.Cut(steps[0], ":")
 		w.exec("DELETE FROM " + table + "; INSERT INTO " + table + " VALUES (1)")
-		e := w.editor(i+1, table, client.Options{})
-		writes, forms := map[string]*client.Write{}, map[string]client.Row{}
+		e := w.storingEditor(i+1, table)
+		writes, forms := map[string]*client.Write{}, map[string]form{}
 		for _, step := range steps[1:] {
 			words := strings.Fields(step)
 			sql := strings.NewReplacer("ALTER TABLE", "ALTER TABLE", "TABLE", table).Replace(strings.Join(words[1:], " "))
@@ -122,7 +164,15 @@ func TestTheSharedCasesOfConditions(t *testing.T) {
 			case "retry":
 				writes[words[1]] = w.retry(e, writes[words[1]], len(words) > 2)
 			case "form":
-				forms[words[1]] = e.shown()
+				forms[words[1]] = formOf(e.shown())
+			case "copy":
+				forms[words[1]] = formOfCopy(literalsOf(e.shown(), strings.Split(words[2], ",")...))
+			case "fetch":
+				forms[words[1]] = formOfCopy(w.fetched(table))
+			case "discard":
+				w.discardAll(e)
+			case "restart":
+				e = w.restarted(e)
 			case "sql":
 				w.exec(sql)
 			case "sync":

@@ -34,6 +34,7 @@ No mark survives JSON, so a copy is judged by its values, on two separate questi
 A draft that was edited, and that has the same version as a rejected write, cannot be told from that write's. It is rejected and kept.
 We weighed notes in Postgres instead. Postgres never sees a mutator's guess, nor a write whose file was refused.
 A tab remembers what its settled writes showed. After a restart only the kept writes are known, so a copy that outlives both its write's discard and a restart is judged by values.
+[3600](3600-when-a-version-vouches-for-nothing.md) has since ended that.
 
 ## What the last release stored
 

@@ -38,11 +38,12 @@ type Sighting struct {
 }
 
 type loggedWrite struct {
-	ref    uint64
-	name   string
-	failed bool
-	items  []replica.Item
-	bytes  int
+	ref     uint64
+	name    string
+	failed  bool
+	guessed bool // it is a mutator, which may do otherwise
+	items   []replica.Item
+	bytes   int
 }
 
 // rowEdits is what one write does to one row.
@@ -53,6 +54,7 @@ type rowEdits struct {
 	onAll bool
 	// lowest is its first edit as it was laid when no earlier write to the row was pending any more.
 	lowest *replica.Edit
+	shown  showings
 }
 
 type editLog struct {
@@ -60,6 +62,9 @@ type editLog struct {
 	settled []*loggedWrite          // oldest first
 	bytes   int                     // of those
 	byRow   map[replica.Item][]rowEdits
+	// hasAhead has the rows on which a logged write may have showings.ahead.
+	hasAhead map[replica.Item]bool
+	marks    markList
 
 	lostFailure uint64 // the ref of the last write that has failed, and left the log
 	lost        uint64 // likewise, with any outcome
@@ -93,8 +98,9 @@ func (l *editLog) note(w *pendingWrite, edits []replica.Edit) {
 	if logged == nil && len(edits) > 0 {
 		if l.pending == nil {
 			l.pending, l.byRow = map[uint64]*loggedWrite{}, map[replica.Item][]rowEdits{}
+			l.hasAhead = map[replica.Item]bool{}
 		}
-		logged = &loggedWrite{ref: w.Ref, name: w.name()}
+		logged = &loggedWrite{ref: w.Ref, name: w.name(), guessed: w.Mutator != ""}
 		l.pending[w.Ref] = logged
 	}
 	var fresh map[replica.Item]bool
@@ -119,6 +125,27 @@ func (l *editLog) note(w *pendingWrite, edits []replica.Edit) {
 			list[at].onAll = list[at].onAll || slices.Contains(edit.After, list[at-1].name)
 		}
 	}
+	l.noteShown(w, edits)
+}
+
+func (l *editLog) noteShown(w *pendingWrite, edits []replica.Edit) {
+	slices.SortStableFunc(edits, func(a, b replica.Edit) int { return a.Item.Compare(b.Item) })
+	for len(edits) > 0 {
+		item, n := edits[0].Item, 1
+		for n < len(edits) && edits[n].Item == item {
+			n++
+		}
+		list := l.byRow[item]
+		at, _ := slices.BinarySearchFunc(list, w.Ref, byRef)
+		var beneath []string
+		if at > 0 && l.pending[list[at-1].ref] != nil {
+			beneath = list[at-1].shown.ahead
+		}
+		if list[at].shown.follow(edits[:n], w.Mutator != "" && len(w.Shows) == 0, beneath); list[at].shown.ahead != nil {
+			l.hasAhead[item] = true
+		}
+		edits = edits[n:]
+	}
 }
 
 func (l *editLog) settle(ref uint64, saved bool) {
@@ -127,7 +154,14 @@ func (l *editLog) settle(ref uint64, saved bool) {
 		return
 	}
 	delete(l.pending, ref)
-	w.failed, l.settled, l.bytes = !saved, append(l.settled, w), l.bytes+w.bytes
+	if w.failed = !saved; saved {
+		l.marks.forget(w.name)
+	}
+	for _, item := range w.items {
+		at, _ := slices.BinarySearchFunc(l.byRow[item], ref, byRef)
+		l.marks.settle(item, &l.byRow[item][at])
+	}
+	l.settled, l.bytes = append(l.settled, w), l.bytes+w.bytes
 	for len(l.settled) > mostLoggedWrites || l.bytes > mostLoggedBytes && len(l.settled) > 1 {
 		oldest := l.settled[0]
 		l.settled[0], l.settled, l.bytes = nil, l.settled[1:], l.bytes-oldest.bytes
@@ -140,6 +174,7 @@ func (l *editLog) settle(ref uint64, saved bool) {
 			copy(list[1:], list[:at])
 			if list[0], l.byRow[item] = (rowEdits{}), list[1:]; len(list) == 1 {
 				delete(l.byRow, item)
+				delete(l.hasAhead, item)
 			}
 		}
 	}
@@ -313,6 +348,7 @@ func (c *Core) Seen(op protocol.Op, column string, answers []Answer) (s Sighting
 // Sources returns the names of the pending and failed writes from which a copy of an operation's row may have values.
 func (c *Core) Sources(op, copied protocol.Op, compared []string) (names []string) {
 	ws := &c.writes
+	names = c.marked(op, copied, compared)
 	note := func(name string, ops []protocol.Op) {
 		types := protocol.ValueTypes{}
 		for _, other := range ops {

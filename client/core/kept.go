@@ -183,6 +183,9 @@ func (c *Core) retry(ref uint64, anyway bool) (newRef uint64, err error) {
 	if err := c.admit(&w); err != nil {
 		return 0, err
 	}
+	if w.As != k.Write.name() { // or a copy of what it saves would wait for its first try
+		ws.log.marks.forget(k.Write.name())
+	}
 	ws.passOnIDs()
 	ws.kept.remove(place)
 	return c.queue(w), nil

@@ -67,6 +67,7 @@ const (
 	untoldList     = "untold"
 	idList         = "ids"
 	queryList      = "queries"
+	marksList      = "marks"
 )
 
 // head is the saved state without its lists, its schema and its rows.
@@ -112,7 +113,8 @@ type stored struct {
 	kept    storedList[uint64]
 	untold  storedList[uint64]
 	ids     storedList[madeID]
-	queries storedList[uint64] // are not in the sum, since damage to them loses nothing
+	queries storedList[uint64]    // are not in the sum, since damage to them loses nothing
+	marks   storedList[markedRow] // nor are these, which an earlier release passes over
 
 	replica    *replica.Replica        // whose rows it has; nil if they are unknown
 	edited     map[replica.Item][]byte // in that replica since then
@@ -229,8 +231,12 @@ func (c *Core) Delta(outcomes []Outcome) (d Delta) {
 	update(&d, idList, &st.ids, s.MadeIDs, len(s.MadeIDs), wholeID)
 	open := c.queries.toStore()
 	update(&d, queryList, &st.queries, open, len(open), hashOfAsked)
-	c.writes.unrevised, c.writes.kept.revised = len(s.Pending), false
-	s.Pending, s.Kept, s.Untold, s.MadeIDs, s.Schema = nil, nil, nil, nil, nil
+	if unrevised = len(s.Marks); c.writes.log.marks.revised {
+		unrevised = 0
+	}
+	update(&d, marksList, &st.marks, s.Marks, unrevised, markedRowOf)
+	c.writes.unrevised, c.writes.kept.revised, c.writes.log.marks.revised = len(s.Pending), false, false
+	s.Pending, s.Kept, s.Untold, s.MadeIDs, s.Marks, s.Schema = nil, nil, nil, nil, nil, nil
 	h := head{saved: s, SchemaHash: st.schemaHash}
 	if st.replica != nil {
 		h.Sizes, h.Record = st.replica.Sizes(), c.synced.tracker.record()
@@ -297,6 +303,7 @@ func RestoreParts(config Config, now time.Time, parts Parts) (*Core, error) {
 	s.Kept = read(parts.Entries, keptWritesList, &st.kept, refOfKept)
 	s.Untold = read(parts.Entries, untoldList, &st.untold, refOfUntold)
 	s.MadeIDs = read(parts.Entries, idList, &st.ids, wholeID)
+	s.Marks = read(parts.Entries, marksList, &st.marks, markedRowOf)
 	if sum := st.sum().hash(); s.Format <= savedFormat && !slices.ContainsFunc(parts.Entries, func(e Entry) bool { return e.hash() == sum }) {
 		return nil, fmt.Errorf("%w: its checksum is wrong", ErrDamaged)
 	}

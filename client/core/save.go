@@ -36,6 +36,7 @@ type saved struct {
 	Forgot  spans           `json:"forgotten_ids,omitempty"`
 	Former  ledgerIDs       `json:"former,omitempty"`
 	Kept    []keptWrite     `json:"kept,omitempty"`
+	Marks   []marks         `json:"marks,omitempty"`
 	Line    string          `json:"line,omitempty"`
 	User    string          `json:"user,omitempty"`
 	Untold  []untold        `json:"untold,omitempty"`
@@ -95,7 +96,8 @@ func (c *Core) withoutRows(outcomes []Outcome) saved {
 		Format: savedFormat, Client: c.client, Position: c.position, SchemaID: c.synced.schema.id, Schema: c.synced.schema.text,
 		Claims: c.synced.claims, Settled: c.writes.settled, Sent: max(c.writes.sentEver, c.writes.marked), LastRef: c.writes.lastRef,
 		Pending: c.writes.pending, MadeIDs: c.writes.madeIDs, Forgot: c.writes.forgotten, User: c.token.user,
-		Kept: c.writes.kept.writes, Line: c.writes.line, Former: c.writes.former, Place: c.driver.link.Place(),
+		Kept: c.writes.kept.writes, Marks: c.writes.log.marks.all,
+		Line: c.writes.line, Former: c.writes.former, Place: c.driver.link.Place(),
 	}
 	s.Notice, s.Check = c.notice.untold(), s.checksum()
 	for _, o := range outcomes {
@@ -176,6 +178,7 @@ func restore(config Config, now time.Time, s saved, rows func() (*replica.Replic
 	for _, id := range s.MadeIDs {
 		c.writes.remember(id)
 	}
+	c.writes.log.marks.all = s.Marks
 	for _, k := range s.Kept {
 		c.writes.kept.add(k)
 	}

@@ -77,6 +77,7 @@ func (c *Core) SetToken(now time.Time, text string) {
 			return
 		}
 		c.writes.kept = keptList{changed: true} // any rejected writes are the last user's
+		c.writes.log.marks = markList{}
 		c.token.user, c.driver.out.Save = user, c.driver.out.Save || len(c.writes.pending) > 0
 	}
 	c.token.vouched = c.token.vouched || user != ""

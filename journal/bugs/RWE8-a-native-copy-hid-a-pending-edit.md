@@ -1,4 +1,4 @@
-# RWE8. In the Go core, a copy with another user's version replaced that user's edit (partly open)
+# RWE8. In the Go core, a copy with another user's version replaced that user's edit
 
 **Found by.** An independent tester of the repairs to conditions.
 
@@ -8,8 +8,8 @@
 
 **Fix.** It also waits for each pending write whose condition expects another value in a compared column.
 
-**What failed.** The same test for writes that have failed would reject every later copy, since the Go core does not remember which values a write showed. So a draft that is saved only after the first edit's rejection still passes. It is listed with RWA5.
+The same test for writes that have failed would reject every later copy. So the core now notes which values a failed write showed ([3600](../3600-when-a-version-vouches-for-nothing.md)).
 
-**Tests.** `TestACopyWhoseVersionCameBeneathAPendingEditWaitsForThat`.
+**Tests.** `TestACopyWhoseVersionCameBeneathAPendingEditWaitsForThat` and `TestADraftWhoseVersionCameBeneathARejectedEditReplacesNothing`.
 
 **Cost.** None.

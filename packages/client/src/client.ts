@@ -119,6 +119,7 @@ interface Submission {
   readonly invalid?: Problem | undefined;
   /** Gives the operations again, with the conditions that the replica has now. */
   readonly restated?: (() => Op[]) | undefined;
+  readonly early?: boolean;
 }
 
 /** The blocks whose ids a write uses. This is known now; later, a forgotten id would pass for any other number. */
@@ -143,7 +144,7 @@ function usesOf({ screen }: Group, body: WriteBody): number[] | undefined {
 function submit(
   group: Group,
   schema: Schema,
-  { body, saved, guessed, objection, restated, invalid }: Submission,
+  { body, saved, guessed, objection, restated, early, invalid }: Submission,
 ): Write {
   if (body.ops?.length === 0 && !body.barrier) {
     const outcome = Promise.resolve(objection).then((reason): Outcome => {
@@ -196,6 +197,7 @@ function submit(
     objection,
     open,
     restate: restated && restate,
+    early,
   });
   group.wake();
   return write;
@@ -235,14 +237,20 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
     } finally {
       over = true;
     }
+    const stated = conditions[0] ? replica.shown(() => conditionOps(schema, group.screen, conditions)) : [];
     const body = {
-      ops: [...ops, ...(conditions[0] ? replica.shown(() => conditionOps(schema, group.screen, conditions)) : [])],
+      ops: [...ops, ...stated.flat()],
       block: ops.some((op) => op.serial) ? block : undefined,
       rendered: conditions[0] && replica.shown(() => formerBasis(schema, group.screen, conditions)),
     };
-    if (!conditions[0] || !group.screen.replaying) return { body };
-    const copies: Op[] = JSON.parse(JSON.stringify(ops));
-    return { body, restated: () => [...copies, ...conditionOps(schema, group.screen, conditions, true)] };
+    // Only storage knows which writes a copy from an earlier launch may have shown.
+    const early = group.screen.status.current.storage === "loading" && conditions.some(({ seen }) => seen);
+    if (!early && !(conditions[0] && group.screen.replaying)) return { body };
+    const copies: Op[][] = JSON.parse(JSON.stringify([ops, ...stated]));
+    const later = early ? conditions.map((one) => ({ ...one, seen: one.seen && { ...one.seen } })) : conditions;
+    const restate = (one: Condition, i: number) =>
+      early && !one.seen ? copies[i + 1]! : conditionOps(schema, group.screen, [one], true)[0]!;
+    return { body, early, restated: () => [...copies[0]!, ...later.flatMap(restate)] };
   }
   const change = (verb: "update" | "upsert" | "delete") => (table: string, row: object, conditions?: WriteConditions) =>
     submit(

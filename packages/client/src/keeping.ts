@@ -6,6 +6,7 @@ import { named } from "./storage/nameless.ts";
 import type { Group } from "./tabs/group.ts";
 import { placeOf, type Listed } from "./view/kept.ts";
 import type { PendingWrite } from "./view/screen.ts";
+import { nameOf } from "./write/beneath.ts";
 import { unconditional } from "./write/conditions.ts";
 import { keysIn } from "./write/files.ts";
 import { contentsOf, type WriteBody } from "./write/guess.ts";
@@ -52,6 +53,8 @@ export function retry(group: Group, kept: Listed, anyway?: boolean): Write {
   const again = (body: WriteBody) => retried(otherName ? unconditional(body, otherName) : body, kept, fresh);
   const stored = again(named(JSON.parse(kept.json)));
   const [json, body] = [JSON.stringify(stored), sqlWrite(reversed(group.config.schema), stored)];
+  // Under another name it would leave a copy of what it saves waiting for its first try.
+  if (body.as !== nameOf(kept.body)) screen.marks.forget(nameOf(kept.body)!);
   screen.add({ json, body, seenAt: new Date(), promises, takes: kept.number });
   group.wake();
   return write;

@@ -8,6 +8,7 @@ import type { KeptWrite, StorageDatabase, StorageDriver, Write } from "../src/in
 import { sqliteStorage } from "../src/sqlite.ts";
 import { seeded } from "./engine.ts";
 import { webLocks } from "./locks.ts";
+import { newPhone } from "./memos.ts";
 import { startWorld } from "./world.ts";
 
 const [head, ...cases] = readFileSync(new URL("../../../spec/conditions.txt", import.meta.url), "utf8").split(
@@ -22,6 +23,24 @@ const start = () =>
 
 const codeOf = (write: Write) => write.outcome.then((outcome) => ("code" in outcome ? outcome.code : outcome.status));
 
+type World = Awaited<ReturnType<typeof start>>;
+
+async function launch({ q, connect }: World, table: string, storage: StorageDriver) {
+  const client = connect({ storage });
+  const rows = client.watch(q[table]);
+  rows.subscribe(() => {});
+  await client.fetch(q[table]);
+  await client.catchUp();
+  return { client, rows };
+}
+
+const fetched = async ({ rig }: World, table: string) =>
+  JSON.parse((await rig.saved(`SELECT (to_jsonb(t) || '{"id": "1"}')::text FROM ${table} t`))[0]!);
+
+const partOf = (row: any, columns: string[]) => Object.fromEntries(columns.map((column) => [column, row[column]]));
+
+const discardAll = (client: { keptWrites: KeptWrite[] }) => Promise.all(client.keptWrites.map((one) => one.discard()));
+
 /** The ways in which a form may keep its row. */
 const holds: Record<string, (row: object) => object> = {
   "the row": (row) => row,
@@ -31,16 +50,14 @@ const holds: Record<string, (row: object) => object> = {
 };
 
 test.for(Object.keys(holds))("the shared cases, where a form keeps %s", async (hold) => {
-  const { rig, q, connect } = await start();
+  const world = await start();
+  const { rig } = world;
   for (const text of cases.filter((text) => hold === "the row" || text.includes("\nform "))) {
     const [title, ...steps] = text.trim().split("\n");
     const table = title!.split(":")[0]!;
     await rig.saved(`DELETE FROM ${table}; INSERT INTO ${table} VALUES (1)`);
-    const client = connect();
-    const rows = client.watch(q[table]);
-    rows.subscribe(() => {});
-    await client.fetch(q[table]);
-    await client.catchUp();
+    const phone = newPhone();
+    let { client, rows } = await launch(world, table, phone.storage());
     const [writes, forms, kept] = [new Map<string, Write>(), new Map<string, object>(), new Map<string, KeptWrite>()];
     for (const step of steps) {
       const [verb, ...words] = step.split(" ") as [string, string, ...string[]];
@@ -61,7 +78,13 @@ test.for(Object.keys(holds))("the shared cases, where a form keeps %s", async (h
         failed.forEach((name, i) => kept.set(name, client.keptWrites.at(i - failed.length)));
       } else if (verb === "retry") writes.set(name, kept.get(name)!.retry({ anyway: words[1] === "anyway" }));
       else if (verb === "form") forms.set(name, holds[hold]!(rows.current.data[0]));
-      else if (verb === "sql") await rig.saved(rest);
+      else if (verb === "copy") forms.set(name, partOf(rows.current.data[0], words[1]!.split(",")));
+      else if (verb === "fetch") forms.set(name, await fetched(world, table));
+      else if (verb === "discard") await discardAll(client);
+      else if (verb === "restart") {
+        await client.close();
+        ({ client, rows } = await launch(world, table, phone.storage()));
+      } else if (verb === "sql") await rig.saved(rest);
       else if (verb === "sync") await client.catchUp();
       else if (verb === "has") expect(await rig.saved(`SELECT (${rest})::text FROM ${table}`), title).toEqual(["true"]);
       else client.setOffline(verb === "offline");
@@ -119,6 +142,44 @@ test.for(["plain", "raised", "deferred"])("in %s, no edit replaces one that its 
     expect((body!.match(/\(\d+\)/g) ?? []).toSorted(), `seed ${seed}`).toEqual(saved.toSorted());
     if (alone) expect(saved, `seed ${seed}`).toHaveLength(tries.length);
     await Promise.all(clients.map((client) => client.close()));
+  }
+});
+
+test.for(["plain", "raised"])("in %s, no form replaces an edit that its row lacked", async (table) => {
+  const world = await start();
+  for (let seed = 1; seed <= 8; seed++) {
+    const [draw, phones] = [seeded(seed), [newPhone(), newPhone()]];
+    await world.rig.saved(`DELETE FROM ${table}; INSERT INTO ${table} VALUES (1, '')`);
+    const apps = await Promise.all(phones.map((phone) => launch(world, table, phone.storage())));
+    const forms = apps.map(({ rows }) => ({ ...rows.current.data[0] }));
+    const tries: [word: string, Write][] = [];
+    const settle = ({ client }: (typeof apps)[0]) => (client.setOffline(false), client.catchUp());
+    for (let step = 0; step < 60; step++) {
+      const [at, choice, word] = [draw(2), draw(10), `(${step})`];
+      const [{ client }, shown] = [apps[at]!, apps[at]!.rows.current.data[0]];
+      if (choice > 0 && choice < 4) forms[at] = draw(3) === 0 ? await fetched(world, table) : { ...shown };
+      const row = choice === 0 ? shown : forms[at];
+      function save(change: object): Write {
+        const seen = choice === 0 ? row : [row, partOf(row, ["id", "version"]), { ...row, ...change }][draw(3)];
+        const raised = table === "plain" && { version: row.version + 1 };
+        return client.update(table, { id: "1", ...change, ...raised }, { ifUnchanged: ["version"], seen });
+      }
+      if (choice === 1 || choice === 4) save({ status: word });
+      else if (choice < 7 && choice !== 3) tries.push([word, save({ body: row.body + word })]);
+      else if (choice === 7) client.setOffline(true);
+      else if (choice > 7) await settle(apps[at]!);
+      if (choice < 9) continue;
+      await discardAll(client);
+      await client.close();
+      apps[at] = await launch(world, table, phones[at]!.storage());
+    }
+    await Promise.all(apps.map(settle));
+    const codes = await Promise.all(tries.map(([, write]) => codeOf(write)));
+    const saved = tries.filter((_, i) => codes[i] === "saved").map(([word]) => word);
+    const [body] = await world.rig.saved(`SELECT body FROM ${table}`);
+    // A draft may bring back the word of a rejected edit that hid nothing.
+    for (const word of saved) expect(body, `seed ${seed}`).toContain(word);
+    await Promise.all(apps.map(({ client }) => client.close()));
   }
 });
 

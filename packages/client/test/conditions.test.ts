@@ -158,6 +158,63 @@ test.for<[string, (row: any) => object, boolean]>([
   expect(await codes([save({ ...(await client.fetch(q.doc))[0] })])).toEqual(["saved"]);
 });
 
+test.for(["has loaded", "is still loading"])(
+  "a copy of a rejected mutator's guess replaces no edit after a restart, in a client that %s",
+  async (when) => {
+    const { rig, q, connect } = await startWorld(docs, ["doc"]);
+    const phone = newPhone();
+    const mutators = { edit: (tx: any) => tx.update("doc", { id: 1, body: "mine", version: 2 }) };
+    const first = connect({ storage: phone.storage(), mutators });
+    await first.preload(q.doc).complete;
+    first.setOffline(true);
+    const write = first.mutate.edit();
+    await write.queued;
+    const seen = { ...(await first.fetch(q.doc))[0] };
+    await rig.sql("UPDATE doc SET body = 'theirs', version = 2");
+    first.setOffline(false);
+    await write.outcome; // the node has no backend
+    await first.close();
+
+    for (const [copy, code] of [
+      [seen, "changed"],
+      [{ ...seen, body: "theirs" }, "saved"],
+    ]) {
+      const client = connect({ storage: phone.storage(), mutators });
+      const rows = client.preload(q.doc);
+      if (when === "has loaded") await rows.complete;
+      const edit = client.update("doc", { id: 1, body: "more", version: 3 }, { ...onVersion, seen: copy });
+      expect(await codes([edit])).toEqual([code]);
+      await rows.complete;
+      await client.close();
+    }
+  },
+);
+
+test("a copy of a pending mutator's former guess replaces no edit after a restart", async () => {
+  const { rig, q, connect } = await startWorld(`${docs}; ALTER TABLE doc ADD file text`, ["doc"]);
+  const phone = newPhone();
+  async function raise(tx: any) {
+    const [{ version }] = await tx.read(q.doc);
+    await tx.update("doc", { id: 1, body: "mine", version: version + 1 });
+  }
+  const first = connect({ storage: phone.storage(), mutators: { raise } });
+  await first.preload(q.doc).complete;
+  const file = startAttachments(first, { upload: () => new Promise(() => {}) }).add(new Uint8Array(1));
+  first.update("doc", { id: 1, file }); // which holds up the queue
+  await first.mutate.raise().guess;
+  const seen = { ...(await first.fetch(q.doc))[0] };
+  await rig.sql("UPDATE doc SET body = 'theirs', version = 2");
+  await expect.poll(() => first.fetch(q.doc)).toMatchObject([{ version: 3 }]);
+  await first.close();
+
+  const client = connect({ storage: phone.storage(), mutators: { raise } });
+  startAttachments(client, { upload: async () => {} });
+  await client.preload(q.doc).complete;
+  await client.catchUp();
+  const edit = client.update("doc", { id: 1, body: "more", version: 3 }, { ...onVersion, seen });
+  expect(await codes([edit])).toEqual(["changed"]);
+});
+
 test("a form that saves twice on a change that it hides replaces that neither time", async () => {
   const { rig, q, connect } = await startWorld(docs, ["doc"]);
   const client = connect();

@@ -124,6 +124,11 @@ export interface Beneath {
   /** The first write's name, and the row beneath it. */
   readonly lowest?: string;
   readonly confirmed?: Row | undefined;
+  /**
+   * The columns in which one of the writes was made on a later row than that, as on a server's snapshot. Their values say
+   * nothing of the row's other columns.
+   */
+  readonly ahead?: readonly string[] | undefined;
 }
 
 /** A function under a symbol passes through the proxies of Vue and the like, and stays out of comparisons. */

@@ -3,6 +3,7 @@
  * device is sent and settled only through the device, and a tab in memory sends none of those and none ahead of them.
  */
 import type { Schema } from "../query/schema.ts";
+import type { DeviceMarks } from "../write/marks.ts";
 import { cleared, isFull, newDevice, type Device } from "./device.ts";
 import { drain, type Unkept } from "./drain.ts";
 import type { StorageDriver, StorageTransaction } from "./driver.ts";
@@ -37,6 +38,7 @@ export function newHome(
   driver: StorageDriver | undefined,
   announce: (commit: Commit) => void,
   dropped: () => void,
+  marks: DeviceMarks,
 ) {
   let device: Device | undefined;
   /** What takes the device's place: a drain of it, or memory. */
@@ -156,7 +158,7 @@ export function newHome(
 
   async function upgrade(schema: Schema): Promise<void> {
     const [files, nameless] = await device!.run("read", (tx) =>
-      Promise.all([tx.get("meta", FILES), mayHaveNameless(tx)]),
+      Promise.all([tx.get("meta", FILES), mayHaveNameless(tx), marks.load(tx)]),
     );
     if (hasShelved(files)) await emptyShelf();
     if (!nameless && !hasShelved(files)) return;
@@ -180,6 +182,7 @@ export function newHome(
 
   function goOnInMemory(state: GroupState, behind: () => Promise<boolean>): void {
     instead = inMemory(state);
+    marks.stop();
     home.where = "memory";
     home.behind = behind;
   }
@@ -234,6 +237,7 @@ export function newHome(
     /** What follows an exchange, and need not hold up what is shown. If it fails, the next load reports the writes again. */
     async tidy(added: boolean, told: readonly number[], unheard: ReadonlyMap<number, unknown>): Promise<void> {
       if (home.where !== "device") return;
+      if (marks.hasUnstored) await device!.run("write", marks.storing()).catch(() => {});
       if (told.length > 0) await device!.run("write", (tx) => markTold(tx, told, unheard)).catch(() => {});
       if (!added || !wantsReserve) return;
       wantsReserve = false;

@@ -122,7 +122,7 @@ function changeList(tx: StorageTransaction, list: KeptList, taken: ReadonlySet<n
 /** It can be repeated after a commit in doubt: a write is known by its name, and a commit by its number. */
 export async function readAndWrite(request: Request, tx: StorageTransaction): Promise<News> {
   const { seen, adds, takes, commit } = request;
-  const news = await read(request, tx);
+  const [news] = await Promise.all([read(request, tx), request.marking?.(tx)]);
   const conflict = commit && commit.state.commits !== news.state.commits + 1;
   const [writes, present] = [new Map(news.writes), new Set(news.writes.values())];
   let { last } = news;

@@ -11,6 +11,7 @@ import type { Verdict } from "../sync/patch.ts";
 import type { Place } from "../sync/place.ts";
 import type { Comparison } from "../sync/compare.ts";
 import type { Tried } from "../sync/messages.ts";
+import type { StorageTransaction } from "./driver.ts";
 import type { FileEdit, FileList } from "./files.ts";
 import { withKept, type Failure, type Kept, type KeptList } from "./kept.ts";
 
@@ -140,6 +141,8 @@ export interface Request {
   readonly files?: FileList;
   /** Puts the files of the new writes on that list. */
   readonly listing?: FileEdit | undefined;
+  /** Stores what the commit's failed writes have shown. */
+  readonly marking?: ((tx: StorageTransaction) => Promise<void>) | undefined;
 }
 
 /** All that the tab had not seen, its own request included. */

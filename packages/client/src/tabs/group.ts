@@ -51,8 +51,8 @@ export function joinGroup(config: GroupConfig): Group {
   const { database, name, driver } = config;
   const launch = newLaunch();
   const dropped = () => driver!.sharedByTabs && postOnce(name, { type: "dropped" });
-  const home = newHome(database, driver, (commit) => lead.announce(commit), dropped);
   const screen: Screen = new Screen(config, launch.tab, () => lead.setInterests());
+  const home = newHome(database, driver, (commit) => lead.announce(commit), dropped, screen.marks);
   const lead = newLead(config, launch.tab, { screen, wake, loaded: () => loaded });
   const trader = newTrader(config, screen, home, lead, wake);
   const tenant = tenantOf(database, driver);

@@ -172,8 +172,15 @@ export function newTrader(
       wantQueries: leading && !session,
       files: screen.files.list,
       listing: screen.files.listing(adding),
+      marking: commit?.kept[0] && marking(commit),
       jsonOf: (number) => screen.pending.find((write) => write.number === number)?.json,
     };
+  }
+
+  function marking({ kept }: Commit): Request["marking"] {
+    const numbers = new Set<number | undefined>(kept.map(({ number }) => number));
+    for (const write of screen.pending) if (numbers.has(write.number)) screen.marks.noteFailed(write);
+    return screen.marks.hasUnstored ? screen.marks.storing() : undefined;
   }
 
   /** The app is told of a failure until the device has done what it had refused. */
@@ -207,7 +214,8 @@ export function newTrader(
     if (home.where !== "device") return;
     const told = screen.heard.splice(0);
     for (const [n, { status }] of news.outcomes) if (status !== "saved" && (news.untold?.has(n) ?? true)) told.push(n);
-    if (added || told.length > 0) await screen.idle(() => home.tidy(added, told, screen.missed));
+    if (added || told.length > 0 || screen.marks.hasUnstored)
+      await screen.idle(() => home.tidy(added, told, screen.missed));
   }
 
   function show(news: News): void {
@@ -218,6 +226,7 @@ export function newTrader(
       if (!status.current.storageError && (news.damaged || news.changes[0])) status.set({ storageError: damaged });
       lead.askForRows();
     }
+    if (status.current.storage === "loading") screen.layEarlyWritesAnew();
     const waiting = screen.unstored()[0]?.waits;
     if (waiting && hadQueue && !hasQueue()) retryNow();
     status.set({ storage: onDevice && !waiting ? "device" : "memory" });

@@ -20,6 +20,7 @@ import { Replica } from "../replica/replica.ts";
 import { newFormerRows } from "./former.ts";
 import { newKeptWrites } from "./kept.ts";
 import { newSettledWrites } from "../write/copies.ts";
+import { DeviceMarks } from "../write/marks.ts";
 import { newWrittenRows } from "./written.ts";
 import { notKept, type Failure } from "../storage/kept.ts";
 import { newWatches, type Shown, type Watches } from "./watches.ts";
@@ -42,6 +43,8 @@ export interface PendingWrite extends Guessable {
   open?: boolean;
   /** Reads its conditions again. It was made during a replay, and so did not see all the writes before it. */
   restate?: ((write: PendingWrite) => void) | undefined;
+  /** It was made before storage was read, and does so only then. */
+  early?: boolean | undefined;
   /** Storage has refused it, and it waits in this tab for its turn. */
   waits?: boolean;
   /** If it is this tab's retry, the number of the kept write that storage is to take off the list. */
@@ -94,6 +97,7 @@ export class Screen {
   readonly kept = newKeptWrites();
   readonly written = newWrittenRows();
   readonly settled = newSettledWrites();
+  readonly marks = new DeviceMarks();
   readonly former = newFormerRows();
   /** The epoch of `basis`. */
   #epoch: string | undefined;
@@ -269,6 +273,8 @@ export class Screen {
         write.promises?.queued(false); // unless it was stored
         this.#outcomes.push([write, outcome]);
         this.settled.add(write, outcome.status === "saved");
+        if (outcome.status === "saved") this.marks.noteSaved(write);
+        else this.marks.noteFailed(write);
       }
       return !outcome;
     });
@@ -278,6 +284,7 @@ export class Screen {
 
   end(reason: Problem, wipe: boolean): void {
     this.ended = true;
+    this.marks.stop();
     this.settle(() => ({ status: "unknown", ...reason }));
     this.#failureListeners.clear();
     if (wipe) this.#empty();
@@ -287,6 +294,21 @@ export class Screen {
     this.former.clear();
     this.status.set({ connection: "stopped", error: reason, progress: undefined });
     this.show();
+  }
+
+  /** Follows the first reading of storage. */
+  layEarlyWritesAnew(): void {
+    for (const write of this.pending.filter(({ early }) => early)) {
+      write.firstShown = write.lastShown = write.shownBetween = undefined; // or a copy might wait for its own write
+      this.replica.rebase();
+    }
+  }
+
+  /** On another state, a condition without `seen` might take in another user's change. An early write keeps those as they are. */
+  #restate(write: PendingWrite): void {
+    if (write.early && this.status.current.storage === "loading") return;
+    if (write.early ? write.open : this.state === this.#shownState) write.restate?.(write);
+    write.restate = write.early = undefined;
   }
 
   show(): void {
@@ -308,10 +330,10 @@ export class Screen {
         const { [write.body.block!]: _failed, ...rest } = this.#laidIds;
         this.#laidIds = rest;
       }
-      if (this.state === this.#shownState) write.restate?.(write); // or it might take in another user's change
-      write.restate = undefined;
+      this.#restate(write);
       const keepGuessed = (rows: GuessedRow[]) => addGuessed(write, rows);
-      this.#replay = guess({ ...this.#app, replica, claims, ids: this.#laidIds, keepGuessed }, write)?.then(() => {
+      const scene = { ...this.#app, replica, claims, ids: this.#laidIds, keepGuessed, marks: this.marks };
+      this.#replay = guess(scene, write)?.then(() => {
         this.#replay = undefined;
         this.show();
       });

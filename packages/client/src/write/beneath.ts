@@ -1,11 +1,15 @@
 /** Which pending writes a row shows, as a condition on it must name them. */
 import { attempt } from "../attempt.ts";
-import { fieldOf } from "../query/ast.ts";
+import { fieldOf, own } from "../query/ast.ts";
+import { splitCells } from "../replica/bytes.ts";
 import type { Sortable } from "../replica/decode.ts";
 import type { Replica } from "../replica/replica.ts";
+import { holdsJson } from "../replica/stored.ts";
 import type { Beneath, Row, Table } from "../replica/table.ts";
+import { fitted } from "./fitted.ts";
 import { withRealIds, type SettledIds } from "./ids.ts";
-import type { Op } from "./op.ts";
+import { tableOf, type Op } from "./op.ts";
+import { converted } from "./types.ts";
 
 /** The ids under which the row with an app's key may be shown: as it is given, and with real ids for temporary ones. */
 export function shownIds(table: Table, key: object, ids: SettledIds | undefined): Sortable[] {
@@ -18,6 +22,25 @@ export function shownIds(table: Table, key: object, ids: SettledIds | undefined)
   });
   return [key, Object.fromEntries(real)].flatMap((row) => attempt(() => [table.idIn(row)]) ?? []);
 }
+
+export const isOn = (op: Op, table: Table, id: Sortable): boolean =>
+  tableOf(op) === table.layout.name && attempt(() => table.idIn(op.row)) === id;
+
+/** A row's values by column, spelled so that equal ones are the same. */
+export type Spelled = ReadonlyMap<string, unknown>;
+
+export const columnsOutsideKey = ({ layout }: Table) =>
+  layout.columns.filter(({ name }, at) => name && !layout.key.includes(at));
+
+/** Spells the values outside the key as the replica would store them. */
+export const spelledOps = (table: Table, ops: readonly Op[]): Spelled =>
+  new Map(
+    ops.flatMap(({ row, types }) =>
+      columnsOutsideKey(table)
+        .filter(({ name }) => Object.hasOwn(row, name))
+        .map((c) => [c.name, attempt(() => fitted(c, converted(c.type, own(types, c.name), row[c.name]!)))]),
+    ),
+  );
 
 /** What is needed of a write's body. */
 interface Body {
@@ -46,6 +69,9 @@ export interface Showing {
   readonly id: Sortable;
   readonly row: Row | undefined;
   readonly confirmed: Row | undefined;
+  /** The row on which the write was laid. */
+  readonly before: Row | undefined;
+  readonly ahead: Beneath["ahead"];
   /** The name of the first of those writes. */
   readonly lowest: string;
 }
@@ -54,45 +80,63 @@ export interface Showing {
 export interface Shows {
   firstShown?: readonly Showing[];
   lastShown?: readonly Showing[];
-  /** A mutator's guess follows the rows, so it also has the latest others. */
+  /** The latest others, of a mutator, whose guess follows the rows, and of a write that was ahead of its row. */
   shownBetween?: (readonly Showing[])[];
 }
 
 /** Of one mutator. */
 const GUESSES_KEPT = 100;
 
-/** Follows a write's guess, which began at a mark. */
-export function noteLaid(replica: Replica, mark: number, body: Body, write: Shows): void {
+export const showingsOf = ({ firstShown = [], shownBetween = [], lastShown = [] }: Shows): readonly Showing[] =>
+  firstShown === lastShown ? firstShown : [...firstShown, ...shownBetween.flat(), ...lastShown];
+
+/** The columns that a write changes, and in which a condition that names no write expects another value than it was laid on. */
+function aheadOf(table: Table, conditions: readonly Op[], before: Row, row: Row): string[] {
+  const [found, left] = [splitCells(before.bytes), splitCells(row.bytes)];
+  return [...spelledOps(table, conditions)].flatMap(([column, cell]) => {
+    const at = table.column(column);
+    return left[at] !== found[at] && cell !== found[at] && !holdsJson(table.types[at]) ? column : [];
+  });
+}
+
+/** Follows a write's guess, which began at a mark. If a mutator's has changed, it returns the former one. */
+export function noteLaid(replica: Replica, mark: number, body: Body, write: Shows): readonly Showing[] | undefined {
   const name = nameOf(body);
-  if (!name) return;
+  if (!name) return undefined;
   const shown: Showing[] = [];
-  const named = body.ops?.some((op) => op.after) ? namedByRow(replica, body.ops) : undefined;
-  for (const [table, id] of replica.guessesSince(mark)) {
+  const conditions = body.ops?.some((op) => op.expect) ? conditionsByRow(replica, body.ops) : undefined;
+  for (const [table, id, before] of replica.guessesSince(mark)) {
     const [prior, row] = [table.pending.get(id), table.rows.get(id)];
     if (prior?.name === name) continue;
-    const covered = named?.get(`${table.layout.name} ${id}`);
+    const ofRow = conditions?.get(`${table.layout.name} ${id}`) ?? [];
+    const nameless = ofRow.filter((op) => !op.after);
+    const covered = nameless.length < ofRow.length && new Set(ofRow.flatMap((op) => op.after ?? []));
     const uncovered = covered && namesIn(prior).filter((other) => !covered.has(other));
     const rest = uncovered ? uncovered.reduce<Beneath | undefined>((rest, name) => ({ name, rest }), undefined) : prior;
     const [confirmed, lowest] = [table.beneath.get(id), prior?.lowest ?? name];
-    const list = { name, rest, prior, round: replica.round, confirmed, lowest };
+    const more = nameless[0] && before && row ? aheadOf(table, nameless, before, row) : [];
+    const ahead = more[0] ? [...new Set([...(prior?.ahead ?? []), ...more])] : prior?.ahead;
+    const list = { name, rest, prior, round: replica.round, confirmed, lowest, ahead };
     table.pending.set(id, list);
     if (row) beneathRow.set(row, list);
-    shown.push({ table, id, row, confirmed, lowest });
+    shown.push({ table, id, row, confirmed, before, ahead, lowest });
   }
-  if (!shown[0]) return;
+  if (!shown[0]) return undefined;
   const { firstShown = shown, lastShown = firstShown } = write;
-  const isNew = !body.ops && lastShown.some(({ row }, at) => row?.bytes !== shown[at]?.row?.bytes);
+  const isKept = !body.ops || (!write.shownBetween && lastShown.some(({ ahead }) => ahead));
+  const isNew = isKept && lastShown.some(({ row }, at) => row?.bytes !== shown[at]?.row?.bytes);
   if (isNew && lastShown !== firstShown)
     write.shownBetween = [...(write.shownBetween ?? []), lastShown].slice(-GUESSES_KEPT);
   [write.firstShown, write.lastShown] = [firstShown, shown];
+  return isNew && !body.ops ? lastShown : undefined;
 }
 
-function namedByRow(replica: Replica, ops: readonly Op[]): Map<string, Set<string>> {
-  const named = new Map<string, Set<string>>();
-  for (const { expect, row, after } of ops) {
-    const id = after && attempt(() => replica.table(expect!).idIn(row));
-    const key = `${expect} ${id}`;
-    if (id !== undefined) named.set(key, new Set([...(named.get(key) ?? []), ...after!]));
+function conditionsByRow(replica: Replica, ops: readonly Op[]): Map<string, Op[]> {
+  const conditions = new Map<string, Op[]>();
+  for (const op of ops) {
+    const id = op.expect && attempt(() => replica.table(op.expect!).idIn(op.row));
+    const key = `${op.expect} ${id}`;
+    if (id !== undefined) conditions.set(key, [...(conditions.get(key) ?? []), op]);
   }
-  return named;
+  return conditions;
 }

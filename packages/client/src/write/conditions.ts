@@ -1,18 +1,17 @@
 /** Turns `ifUnchanged` into the operation that says what the device saw. Only Postgres tests that. */
 import { LevadaError } from "../api.ts";
 import { attempt } from "../attempt.ts";
-import { fieldOf, own, withFields } from "../query/ast.ts";
+import { fieldOf, withFields } from "../query/ast.ts";
 import type { Json, Schema } from "../query/schema.ts";
 import type { Sortable } from "../replica/decode.ts";
 import { sourceOf, type Beneath, type Row, type Table } from "../replica/table.ts";
 import type { Screen } from "../view/screen.ts";
-import { beneathRow, nameOf, namesIn, shownIds, type Showing } from "./beneath.ts";
-import { isSuspect, proven, provesShown, suspects, type Copied, type Spelled } from "./copies.ts";
-import { fitted } from "./fitted.ts";
+import { beneathRow, columnsOutsideKey, nameOf, namesIn, shownIds, spelledOps } from "./beneath.ts";
+import type { Showing, Spelled } from "./beneath.ts";
+import { behind, isSuspect, proven, provesShown, suspects, type Copied } from "./copies.ts";
 import { operation, type WriteBody } from "./guess.ts";
 import type { WriteConditions } from "./mutators.ts";
 import { tableOf, type Op } from "./op.ts";
-import { converted } from "./types.ts";
 
 /** What the app has asked of one row. */
 export interface Condition {
@@ -79,36 +78,39 @@ function subjectOf(schema: Schema, screen: Screen, { op, columns, seen }: Condit
     return { expect: name, ...withKey, ...(after[0] && { after }), ...(confirmed && { confirmed }) };
   }
 
+  /** The columns that the write replaces without comparing them. */
+  const replaced = (table ? columnsOutsideKey(table) : [])
+    .map((column) => column.name)
+    .filter((column) => !columns.includes(column) && (op.delete || Object.hasOwn(op.row, column)));
+
+  /** Compares those too, as far as they were shown, where the compared ones cannot vouch for them. */
+  function widened(after: string[] | undefined, valuesFor: (column: string) => object): Op[] {
+    const parts = replaced.flatMap((one) => attempt(() => expect(valuesFor(one), after, undefined, [one])) ?? []);
+    const merged = (field: "row" | "types") => Object.fromEntries(parts.flatMap((op) => Object.entries(op[field]!)));
+    return parts[0] ? [{ ...parts[0], row: merged("row"), types: merged("types") as Op["types"] }] : [];
+  }
+
   const id = ids.find((id) => table!.rows.has(id));
   const row = id === undefined ? undefined : table!.rows.get(id);
   const isTheRow = (other: object) => idsOf(other).some((id) => ids.includes(id));
-  return { name, table, ids, id, row, idsOf, isTheRow, literals, expect };
+  return { name, table, ids, id, row, idsOf, isTheRow, literals, expect, replaced, widened };
 }
 
 type Under = Pick<Showing, "table" | "confirmed">;
 type Subject = ReturnType<typeof subjectOf>;
 
-/** Spells the values outside the key as the replica would store them. */
 function spellingOf(table: Table, { literals }: Subject) {
-  const columns = table.layout.columns.filter(({ name }, at) => name && !table.layout.key.includes(at));
-  const spellOps = (ops: readonly Op[]): Spelled =>
-    new Map(
-      ops.flatMap(({ row, types }) =>
-        columns
-          .filter(({ name }) => Object.hasOwn(row, name))
-          .map((c) => [c.name, attempt(() => fitted(c, converted(c.type, own(types, c.name), row[c.name]!)))]),
-      ),
-    );
+  const spellOps = (ops: readonly Op[]) => spelledOps(table, ops);
   const spell = (values: object) =>
-    spellOps(columns.flatMap(({ name }) => attempt(() => literals(values, [name])) ?? []));
+    spellOps(columnsOutsideKey(table).flatMap(({ name }) => attempt(() => literals(values, [name])) ?? []));
   return { spell, spellOps };
 }
 
 const spelledRows = new WeakMap<Row, Spelled>();
 
 /** A copy has only values, by which copies.ts tells the writes that it showed. `list` is that of the row as it is now. */
-function onCopy(screen: Screen, subject: Subject, { columns, seen }: Condition, list: Beneath | undefined): Op[] {
-  const { name, table, ids, id, row, expect, isTheRow } = subject;
+function onCopy(screen: Screen, subject: Subject, condition: Condition, list: Beneath | undefined): Op[] {
+  const [{ op, columns, seen }, { name, table, ids, id, row, expect, isTheRow }] = [condition, subject];
   if (!table) return [expect(seen!)];
   const { spell, spellOps } = spellingOf(table, subject);
   function spellRow(of: Table, row: Row | undefined): Spelled {
@@ -129,9 +131,18 @@ function onCopy(screen: Screen, subject: Subject, { columns, seen }: Condition, 
     const repeated = ops.flatMap((op) => op.same ?? []).map((column) => [column, given.get(column)] as const);
     return (ops[0] && isSuspect(of, given, new Map([...repeated, ...expected(ops)])) && nameOf(body)) || [];
   });
-  const after = new Set([...suspects(of, screen.settled.failed, isCurrent ? [] : screen.pending), ...kept]);
-  const values = expect(seen!, shown?.names, shown?.origin);
-  return after.size > 0 ? [values, expect(seen!, [...after], undefined, [])] : [values];
+  const earlier = screen.marks.suspects(of, name, ids, subject.replaced);
+  const after = new Set([...suspects(of, screen.settled.failed, isCurrent ? [] : screen.pending), ...kept, ...earlier]);
+  const ops = [expect(seen!, shown?.names, shown?.origin)];
+  const stale = behind(of, screen.settled.all, screen.pending);
+  if (stale) {
+    // A value that the write gives may be the draft's, and not one that the app was shown.
+    const given = spellOps([op]);
+    const unedited = (column: string) => of.copy.has(column) && of.copy.get(column) !== given.get(column);
+    const former = stale.table.pick(stale.row!);
+    ops.push(...subject.widened(shown?.names, (column) => (unedited(column) ? seen! : former)));
+  }
+  return after.size > 0 ? [...ops, expect(seen!, [...after], undefined, [])] : ops;
 }
 
 /** `laying` is set for a write whose turn has come in a replay. Any other is made on what the app was last shown. */
@@ -145,9 +156,12 @@ function expectations(schema: Schema, screen: Screen, condition: Condition, layi
   if (seen && idsOf(seen)[0] !== undefined && !isTheRow(seen))
     throw new TypeError("seen must be the row that is written");
   const pending = row && (laying ? table!.pending.get(id!) : screen.written.beneath(name, id!));
-  const onRow = (table: Table, row: Row, list: Beneath | undefined) => [
-    expect(valuesOf(table, row, columns), namesIn(list), { table, confirmed: list?.confirmed }),
-  ];
+  function onRow(table: Table, row: Row, list: Beneath | undefined): Op[] {
+    const after = namesIn(list);
+    const shown = expect(valuesOf(table, row, columns), after, { table, confirmed: list?.confirmed });
+    const isAhead = list?.ahead?.some((column) => columns.includes(column));
+    return isAhead ? [shown, ...subject.widened(after, (column) => valuesOf(table, row, [column]))] : [shown];
+  }
   const [source, given] = (seen && sourceOf(seen)) ?? [];
   // A row keeps its identity for as long as its values stay, whichever writes come and go beneath it.
   if (!seen || (row && (row === given || row.value === seen))) {
@@ -170,9 +184,9 @@ export function formerBasis(schema: Schema, screen: Screen, conditions: readonly
   return undefined;
 }
 
-/** It throws if the app has not been shown one of the values. */
-export function conditionOps(schema: Schema, screen: Screen, conditions: readonly Condition[], laying = false): Op[] {
-  return conditions.flatMap((condition) => expectations(schema, screen, condition, laying));
+/** The operations of each condition. It throws if the app has not been shown one of the values. */
+export function conditionOps(schema: Schema, screen: Screen, conditions: readonly Condition[], laying = false): Op[][] {
+  return conditions.map((condition) => expectations(schema, screen, condition, laying));
 }
 
 /**

@@ -5,7 +5,7 @@
 import { REJECTED_KEPT } from "../storage/kept.ts";
 import type { Sortable } from "../replica/decode.ts";
 import type { Row, Table } from "../replica/table.ts";
-import { nameOf, type Showing } from "./beneath.ts";
+import { nameOf, showingsOf, type Showing, type Spelled } from "./beneath.ts";
 import type { Guessable } from "./guess.ts";
 import type { Op } from "./op.ts";
 
@@ -19,11 +19,11 @@ export interface Laid {
   readonly showings: readonly Showing[];
 }
 
-const laidOf = ({ body, firstShown = [], shownBetween = [], lastShown = [] }: Guessable, failed?: boolean): Laid => ({
-  name: nameOf(body)!,
+const laidOf = (write: Guessable, failed?: boolean): Laid => ({
+  name: nameOf(write.body)!,
   failed,
-  conditions: body.ops?.filter((op) => op.expect) ?? [],
-  showings: firstShown === lastShown ? firstShown : [...firstShown, ...shownBetween.flat(), ...lastShown],
+  conditions: write.body.ops?.filter((op) => op.expect) ?? [],
+  showings: showingsOf(write),
 });
 
 const bytesOf = ({ showings }: Laid) => showings.reduce((sum, { row }) => sum + (row?.bytes.length ?? 0), 0);
@@ -52,9 +52,6 @@ export function newSettledWrites() {
   };
 }
 
-/** A row's values by column, spelled so that equal ones are the same. */
-export type Spelled = ReadonlyMap<string, unknown>;
-
 /** What a tab knows of the row that a copy is of. */
 export interface Copied {
   readonly copy: Spelled;
@@ -78,7 +75,7 @@ export const provesShown = ({ copy, columns }: Copied, row: Spelled, confirmed: 
 const isLater = ({ copy, now }: Copied, row: Spelled): boolean =>
   differing(copy, now).length === 0 && agree(copy, now, differing(row, now));
 
-function* showingsOf({ isOfRow }: Copied, writes: Iterable<Laid>): Generator<readonly [Laid, Showing[]]> {
+function* ofTheRow({ isOfRow }: Copied, writes: Iterable<Laid>): Generator<readonly [Laid, Showing[]]> {
   for (const laid of writes) {
     const showings = laid.showings.filter(({ table, id, row }) => row && isOfRow(table, id));
     if (showings[0]) yield [laid, showings];
@@ -88,7 +85,7 @@ function* showingsOf({ isOfRow }: Copied, writes: Iterable<Laid>): Generator<rea
 /** The writes that may have given a copy its compared values, or have hidden another user's change that did. */
 export function suspects(of: Copied, failed: Iterable<Laid>, pending: readonly Guessable[]): string[] {
   const { copy, columns, spell } = of;
-  const writes = showingsOf(of, [...failed, ...pending.map((write) => laidOf(write))]);
+  const writes = ofTheRow(of, [...failed, ...pending.map((write) => laidOf(write))]);
   return [...writes].flatMap(([laid, showings]) => {
     // A form's write may have been made on an earlier row than the one on which it was laid.
     const origin = new Map([...spell(showings[0]!.table, showings[0]!.confirmed), ...of.expected(laid.conditions)]);
@@ -101,7 +98,15 @@ export function suspects(of: Copied, failed: Iterable<Laid>, pending: readonly G
   });
 }
 
-/** The same of a failed write that this tab has never shown, by the values that it gave and those that it had found. */
+/** The first row from which a copy may have its compared values, of those that showed a write which was ahead of them. */
+export function behind(of: Copied, settled: Iterable<Laid>, pending: readonly Guessable[]): Showing | undefined {
+  const isSource = ({ table, row, ahead }: Showing) =>
+    ahead?.some((column) => of.columns.includes(column)) && agree(of.copy, of.spell(table, row), of.columns);
+  const writes = [...settled, ...pending.map((write) => laidOf(write))].filter(({ failed }) => !failed);
+  return [...ofTheRow(of, writes)].flatMap(([, showings]) => showings).find(isSource);
+}
+
+/** As `suspects`, of a failed write that this tab has never shown, by the values that it gave and those that it had found. */
 export function isSuspect(of: Copied, given: Spelled, expected: Spelled): boolean {
   const { copy, columns, now } = of;
   const has = (column: string) => given.has(column) && copy.get(column) === given.get(column);
@@ -115,7 +120,7 @@ export function isSuspect(of: Copied, given: Spelled, expected: Spelled): boolea
 
 /** The latest writes of which a copy has all the changes, and the row that was beneath them when the first was made. */
 export function proven(of: Copied, settled: Iterable<Laid>, pending: readonly Guessable[]) {
-  const writes = [...showingsOf(of, [...settled, ...pending.map((write) => laidOf(write))])];
+  const writes = [...ofTheRow(of, [...settled, ...pending.map((write) => laidOf(write))])];
   for (let last = writes.length - 1; last >= 0; last--) {
     for (const { table, row, confirmed, lowest } of writes[last]![1]) {
       const shown = of.spell(table, row);

@@ -3,6 +3,7 @@ import type { WriteContents } from "../api.ts";
 import { attempt } from "../attempt.ts";
 import { fieldOf, mapValues, own, withFields } from "../query/ast.ts";
 import { noteLaid, type Shows } from "./beneath.ts";
+import type { DeviceMarks } from "./marks.ts";
 import { fitted } from "./fitted.ts";
 import type { Hints } from "./hints.ts";
 import { followInserts } from "./inserts.ts";
@@ -101,6 +102,7 @@ export interface Scene {
   readonly report: Report;
   /** Is told of the rows that a mutator has inserted, if its write has none as `guessed`. */
   readonly keepGuessed?: (rows: GuessedRow[]) => void;
+  readonly marks?: DeviceMarks;
 }
 
 /** An app may pass a whole result row, with its related rows and generated columns, and for a delete with more than its key. */
@@ -327,7 +329,8 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
         if (reports)
           scene.report(`the write "${body.mutator}" is not shown yet`, { code: "no_guess", message: failure });
       } else if (inserts.rows[0]) scene.keepGuessed?.(inserts.rows);
-      noteLaid(replica, mark, body, write);
+      const former = noteLaid(replica, mark, body, write);
+      if (former) scene.marks?.noteFormerGuess(write, former);
       resolve(); // first, so that whoever awaits the guess finds it shown
       write.guessed?.(value);
     };
