@@ -14,9 +14,12 @@ const (
 
 	// The link is backed up while the latest lateProbes that should have been acknowledged are all late: by
 	// queueTarget, or at a high rate by the time of queuedWrites, since a link's queue is so many packets long.
+	// A queue delays all probes, and the jitter of clients' networks only some. So the more probes, the shorter the queue
+	// that can be told from jitter.
 	queueTarget  = 12 * time.Millisecond
-	queuedWrites = 300
-	lateProbes   = 3
+	queuedWrites = 250
+	lateProbes   = 8
+	probeOneIn   = 8
 	probeEvery   = time.Millisecond / 2
 	probeLife    = 500 * time.Millisecond
 	// While it is, a batch still leaves this often, since only a new probe can show that the old ones were just lost.
@@ -25,6 +28,9 @@ const (
 	// In each round that a burst lasts, the rate takes a step up, or down if the link backed up.
 	paceRound = 20 * time.Millisecond
 	rateStep  = 1.05
+	// A rate that is too high fills the link's queue for a whole round trip before that shows. So the steps up are half
+	// as large at a round trip of nearTrip, and smaller beyond.
+	nearTrip = 5 * time.Millisecond
 	// rateDrift is how much of itself the rate gains in a second with no burst, so that a bad minute is forgotten.
 	rateDrift = 0.01
 )
@@ -38,7 +44,19 @@ type flight interface {
 
 type probe struct {
 	flight
-	due time.Time
+	trip  time.Duration
+	due   time.Time
+	burst bool // it was written in one
+}
+
+// round is what the probes have shown since the rate's last step.
+type round struct {
+	from  time.Time
+	heard bool          // one was acknowledged
+	trip  time.Duration // that one's
+	late  bool          // the link was backed up
+	// It was so with the writes of a burst. From distant clients, that is known only when the burst is over.
+	overran bool
 }
 
 // Link is congestion control for all of a node's sockets together. Any goroutine may use it.
@@ -58,8 +76,7 @@ type Link struct {
 	stopped time.Time // since when nothing has left for a link that is backed up; zero if it is not
 	stops   int64
 
-	roundFrom   time.Time
-	heard, late bool // in this round: a probe was acknowledged; the link was backed up
+	round round
 
 	used duty // of the link
 }
@@ -67,19 +84,16 @@ type Link struct {
 // NewLink takes the most writes a second that the rate may rise to.
 func NewLink(most int) *Link { return &Link{most: float64(most), rate: min(firstRate, float64(most))} }
 
-// charge pays for a batch, of which sample may be the last, and returns how long its sender must wait.
-func (p *Link) charge(now time.Time, writes int, sample flight, burst bool) time.Duration {
+// charge pays for a batch, of which some writes are samples, and returns how long its sender must wait.
+func (p *Link) charge(now time.Time, writes int, samples []flight, burst bool) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if sample != nil && now.Sub(p.probed) >= probeEvery {
-		if trip, ok := sample.RoundTrip(); ok {
-			due := now.Add(trip + min(queueTarget, p.timeOf(queuedWrites)))
-			p.probes, p.probed = append(p.probes, probe{sample, due}), now
-		}
+	if now.Sub(p.probed) >= probeEvery {
+		p.watch(now, samples, burst)
 	}
-	if passed := now.Sub(p.roundFrom); passed >= paceRound {
+	if passed := now.Sub(p.round.from); passed >= paceRound {
 		p.adapt(min(passed, time.Second), burst)
-		p.roundFrom, p.heard, p.late = now, false, false
+		p.round = round{from: now}
 	}
 	if earliest := now.Add(-p.timeOf(savedWrites)); p.paidTo.Before(earliest) {
 		p.paidTo = earliest
@@ -90,18 +104,28 @@ func (p *Link) charge(now time.Time, writes int, sample flight, burst bool) time
 	return p.paidTo.Sub(now)
 }
 
+// watch makes probes of the samples that can tell about the link.
+func (p *Link) watch(now time.Time, samples []flight, burst bool) {
+	for _, sample := range samples {
+		if trip, ok := sample.RoundTrip(); ok {
+			due := now.Add(trip + min(queueTarget, p.timeOf(queuedWrites)))
+			p.probes, p.probed = append(p.probes, probe{sample, trip, due, burst}), now
+		}
+	}
+}
+
 func (p *Link) timeOf(writes int) time.Duration {
 	return time.Duration(float64(writes) * float64(time.Second) / p.rate)
 }
 
 // adapt raises the rate only on evidence, which a node has none of if its clients all delay their acknowledgements.
 func (p *Link) adapt(passed time.Duration, burst bool) {
-	switch {
-	case p.late && burst:
+	switch r := p.round; {
+	case r.overran:
 		p.rate = max(p.rate/rateStep, min(leastRate, p.most))
-	case p.late || !p.heard:
+	case r.late || !r.heard:
 	case burst:
-		p.rate = min(p.rate*rateStep, p.most)
+		p.rate = min(p.rate*(1+(rateStep-1)*float64(nearTrip)/float64(nearTrip+r.trip)), p.most)
 	default:
 		p.rate = min(p.rate*(1+rateDrift*passed.Seconds()), p.most)
 	}
@@ -112,7 +136,9 @@ func (p *Link) mustWait(now time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	backedUp := p.backedUp(now)
-	p.late = p.late || backedUp
+	if backedUp {
+		p.round.late, p.round.overran = true, p.round.overran || p.probes[0].burst
+	}
 	if p.stopped.IsZero() {
 		if backedUp {
 			p.stopped = now
@@ -139,7 +165,7 @@ func (p *Link) backedUp(now time.Time) bool {
 			p.probes = slices.Delete(p.probes, 0, i+1)
 			break
 		} else if probe.Acknowledged() { // so the link has carried all that was written before it
-			p.probes, p.heard = slices.Delete(p.probes, 0, i+1), true
+			p.probes, p.round.heard, p.round.trip = slices.Delete(p.probes, 0, i+1), true, probe.trip
 			break
 		}
 	}

@@ -1,19 +1,25 @@
 package egress
 
 import (
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
 
-// cable is a link in simulated time, which three nodes fill as fast as their paces let them.
+// cable is a link in simulated time, which some nodes fill as fast as their paces let them.
 type cable struct {
 	now       time.Time
 	perSecond int
 	stalls    bool    // for 80 ms in each second
 	deaf      float64 // the share of clients that never acknowledge
+	leastTrip time.Duration
+	jitter    time.Duration // the most by which an acknowledgement is late for no queue
 	random    *rand.Rand
+	nodes     []*cabled
 
+	queued        []time.Time // when each packet will have left
 	emptyAt       time.Time
 	carried, lost int
 }
@@ -29,12 +35,12 @@ type packet struct {
 func (p packet) RoundTrip() (time.Duration, bool) { return p.trip, true }
 func (p packet) Acknowledged() bool               { return !p.arrives.IsZero() && !p.now.Before(p.arrives) }
 
-func (w *cable) send(queued *[]time.Time, longestTrip time.Duration) packet {
-	for len(*queued) > 0 && !(*queued)[0].After(w.now) {
-		*queued = (*queued)[1:]
+func (w *cable) send(longestTrip time.Duration) packet {
+	for len(w.queued) > 0 && !w.queued[0].After(w.now) {
+		w.queued = w.queued[1:]
 	}
-	p := packet{cable: w, trip: time.Duration(w.random.Int64N(int64(longestTrip)))}
-	if len(*queued) >= cableQueue {
+	p := packet{cable: w, trip: w.leastTrip + time.Duration(w.random.Int64N(int64(longestTrip-w.leastTrip)))}
+	if len(w.queued) >= cableQueue {
 		w.lost++
 		return p
 	}
@@ -45,28 +51,51 @@ func (w *cable) send(queued *[]time.Time, longestTrip time.Duration) packet {
 	if stallEnds := w.emptyAt.Truncate(time.Second).Add(80 * time.Millisecond); w.stalls && w.emptyAt.Before(stallEnds) {
 		w.emptyAt = stallEnds
 	}
-	*queued, w.carried = append(*queued, w.emptyAt), w.carried+1
+	w.queued, w.carried = append(w.queued, w.emptyAt), w.carried+1
 	if w.random.Float64() >= w.deaf {
-		p.arrives = w.emptyAt.Add(p.trip)
+		p.arrives = w.emptyAt.Add(p.trip + time.Duration(w.random.Float64()*float64(w.jitter)))
 	}
 	return p
 }
 
-func (w *cable) flood(length, longestTrip time.Duration) {
+// cabled is a node on a cable.
+type cabled struct {
+	*Link
+	wakes   time.Time
+	waiting int // writes
+}
+
+func (w *cable) connect(nodes int) {
 	w.now, w.random = time.Unix(1000, 0), rand.New(rand.NewPCG(1, 2))
-	paces, wakes := []*Link{NewLink(64_000), NewLink(64_000), NewLink(64_000)}, make([]time.Time, 3)
-	var queued []time.Time
+	for range nodes {
+		w.nodes = append(w.nodes, &cabled{Link: NewLink(64_000)})
+	}
+}
+
+// carry gives each node so many more writes, and lets time pass.
+func (w *cable) carry(writes int, length, longestTrip time.Duration) {
+	for _, n := range w.nodes {
+		n.waiting += writes
+	}
 	for end := w.now.Add(length); w.now.Before(end); w.now = w.now.Add(time.Millisecond) {
-		for i, p := range paces {
-			for !w.now.Before(wakes[i]) && !p.mustWait(w.now) {
-				var last packet
-				for range sendBatch {
-					last = w.send(&queued, longestTrip)
+		for _, n := range w.nodes {
+			for n.waiting >= sendBatch && !w.now.Before(n.wakes) && !n.mustWait(w.now) {
+				var samples []flight
+				for i := range sendBatch {
+					if p := w.send(longestTrip); i%probeOneIn == 0 {
+						samples = append(samples, p)
+					}
 				}
-				wakes[i] = w.now.Add(p.charge(w.now, sendBatch, last, true))
+				n.waiting -= sendBatch
+				n.wakes = w.now.Add(n.charge(w.now, sendBatch, samples, n.waiting >= burstLength))
 			}
 		}
 	}
+}
+
+func (w *cable) flood(length, longestTrip time.Duration) {
+	w.connect(3)
+	w.carry(math.MaxInt32, length, longestTrip)
 }
 
 func TestNodesFillALinkThatTheyShareAndLoseNothing(t *testing.T) {
@@ -84,6 +113,41 @@ func TestNodesFillALinkThatTheyShareAndLoseNothing(t *testing.T) {
 		c.flood(seconds*time.Second, c.longestTrip)
 		if share := float64(c.carried) / float64(seconds*c.perSecond); share < 0.8 || c.lost > 0 {
 			t.Errorf("a link %s was used to %.2f, and lost %d packets", name, share, c.lost)
+		}
+	}
+}
+
+func TestBurstsLeaveAtTheLinksSpeedAndLoseLittle(t *testing.T) {
+	const burst, bursts, tick, steady = 6400, 30, 25 * time.Millisecond, 2 * sendBatch
+	for name, c := range map[string]struct {
+		nodes               int
+		longestTrip, jitter time.Duration
+	}{
+		"three nodes":                       {3, 2 * time.Millisecond, 0},
+		"five nodes":                        {5, 2 * time.Millisecond, 0},
+		"three nodes with far clients":      {3, 150 * time.Millisecond, 0},
+		"five nodes with far clients":       {5, 80 * time.Millisecond, 0},
+		"three nodes with clients on radio": {3, 40 * time.Millisecond, 30 * time.Millisecond},
+	} {
+		w := cable{perSecond: 100_000, leastTrip: c.longestTrip / 2, jitter: c.jitter}
+		w.connect(c.nodes)
+		var took time.Duration
+		for i := -5; i < bursts; i++ {
+			if i == 0 { // the nodes have got to know the link
+				w.lost, took = 0, 0
+			}
+			w.carry(burst, 0, c.longestTrip)
+			for range 5 * time.Second / tick {
+				w.carry(steady, tick, c.longestTrip)
+				if slices.ContainsFunc(w.nodes, func(n *cabled) bool { return n.waiting > 0 }) {
+					took += tick
+				}
+			}
+		}
+		room := float64(w.perSecond) - float64(c.nodes*steady)/tick.Seconds()
+		share := float64(bursts*burst*c.nodes) / room / took.Seconds()
+		if far := c.longestTrip > 50*time.Millisecond; share < 0.9 || w.lost > 0 && !far || w.lost > bursts*burst*c.nodes/50 {
+			t.Errorf("%s used the link to %.2f, and lost %d packets", name, share, w.lost)
 		}
 	}
 }

@@ -230,13 +230,13 @@ func (o *Outbox) followsBurst(due time.Duration) bool {
 }
 
 func (o *Outbox) runSender(holding *atomic.Int64) {
-	w := wire.NewWriter()
+	w, room := wire.NewWriter(), make([]flight, 0, sendBatch/probeOneIn)
 	batch, left := o.next(make([]*Socket, 0, sendBatch))
 	for yieldAt := time.Now(); left >= 0; batch, left = o.next(batch) {
 		holding.Store(int64(clock.Uptime()))
-		pacedWrites, sample := o.write(w, batch)
+		pacedWrites, samples := o.write(w, batch, room)
 		if holding.Store(0); pacedWrites > 0 {
-			time.Sleep(o.Link.charge(time.Now(), pacedWrites, sample, left >= burstLength))
+			time.Sleep(o.Link.charge(time.Now(), pacedWrites, samples, left >= burstLength))
 			for o.Link.mustWait(time.Now()) {
 				time.Sleep(time.Millisecond)
 			}
@@ -244,6 +244,7 @@ func (o *Outbox) runSender(holding *atomic.Int64) {
 		// A burst may have every core, and ticks must not wait for it to be preempted. But on a busy node a yield takes
 		// far longer than a batch, so the sender then goes on for as long again, or not even heartbeats would get out.
 		clear(batch)
+		clear(samples)
 		if len(batch) == sendBatch && time.Now().After(yieldAt) {
 			yielded := time.Now()
 			runtime.Gosched()
@@ -252,7 +253,8 @@ func (o *Outbox) runSender(holding *atomic.Int64) {
 	}
 }
 
-func (o *Outbox) write(w *wire.Writer, batch []*Socket) (pacedWrites int, sample flight) {
+// write appends some of the writes that count against the pace to samples.
+func (o *Outbox) write(w *wire.Writer, batch []*Socket, samples []flight) (pacedWrites int, _ []flight) {
 	var writes, count, bytes int
 	now, late := clock.Uptime(), o.cfg.Late != nil && o.cfg.Late()
 	for _, s := range batch {
@@ -271,10 +273,10 @@ func (o *Outbox) write(w *wire.Writer, batch []*Socket) (pacedWrites int, sample
 		}
 		writes, count = writes+1, count+f.Count()
 		if s.paced {
-			pacedWrites++
-			if f.Len() <= maxProbeBytes {
-				sample = &s.Conn
+			if f.Len() <= maxProbeBytes && len(samples)*probeOneIn <= pacedWrites {
+				samples = append(samples, &s.Conn)
 			}
+			pacedWrites++
 		}
 		if !compress || !o.compressor.offer(s, f) {
 			bytes += f.Len()
@@ -284,5 +286,5 @@ func (o *Outbox) write(w *wire.Writer, batch []*Socket) (pacedWrites int, sample
 	o.counters.sentWrites.Add(int64(writes))
 	o.counters.sentFrames.Add(int64(count))
 	o.counters.sentBytes.Add(int64(bytes))
-	return pacedWrites, sample
+	return pacedWrites, samples
 }
