@@ -44,9 +44,9 @@ type flight interface {
 
 type probe struct {
 	flight
-	trip  time.Duration
-	due   time.Time
-	burst bool // it was written in one
+	trip          time.Duration
+	earliest, due time.Time // for its acknowledgement
+	burst         bool      // it was written in one
 }
 
 // round is what the probes have shown since the rate's last step.
@@ -109,7 +109,7 @@ func (p *Link) watch(now time.Time, samples []flight, burst bool) {
 	for _, sample := range samples {
 		if trip, ok := sample.RoundTrip(); ok {
 			due := now.Add(trip + min(queueTarget, p.timeOf(queuedWrites)))
-			p.probes, p.probed = append(p.probes, probe{sample, trip, due, burst}), now
+			p.probes, p.probed = append(p.probes, probe{sample, trip, now.Add(trip), due, burst}), now
 		}
 	}
 }
@@ -164,7 +164,7 @@ func (p *Link) backedUp(now time.Time) bool {
 		if now.Sub(probe.due) > probeLife {
 			p.probes = slices.Delete(p.probes, 0, i+1)
 			break
-		} else if probe.Acknowledged() { // so the link has carried all that was written before it
+		} else if !now.Before(probe.earliest) && probe.Acknowledged() { // so the link has carried all before it
 			p.probes, p.round.heard, p.round.trip = slices.Delete(p.probes, 0, i+1), true, probe.trip
 			break
 		}
