@@ -41,4 +41,14 @@ One node switched the first change on and off every 5 s, ten times, with 8,000 c
 | off | 10,600 to 11,200 | 59 to 62 | 80 to 90 |
 | on | 10,900 to 11,300 | 51 to 53 | 64 to 76 |
 
+Three other apps ran in the same way with both changes, at scale 0.1 with 5,000 clients, in four turns each.
+
+| | patches a second: off; on | from tick to patch: off; on |
+|---|--:|--:|
+| Quaydesk, two runs | 5,260; 5,000 and 5,630; 5,560 | 30; 19 and 38; 22 |
+| Parleyhall, whose load swings by half | 2,750; 3,030 | 11; 12 |
+| Roarstand | 28,100; **30,700** | 110; 89 |
+
+Roarstand pays for its shorter wait. Its patches are bursts that wait 10 ms for their turns, and we think that they had often taken a further tick along meanwhile.
+
 A longer delay is the way to fewer frames: 125 ms saves 5% of them, or under 2% of a node, and adds 10 ms to the median and 27 to the p99. We left it at 100.

@@ -1041,3 +1041,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3580](3580-collecting-less-often.md) Collecting less often
 - [3520](3520-a-delay-ends-with-a-tick.md) A delay ends with a tick
 - [3600](3600-when-a-version-vouches-for-nothing.md) When a version vouches for nothing
+- [3521](3521-the-links-pace-on-trial.md) The link's pace on trial
