@@ -26,7 +26,7 @@ What is new is that snapshots show a row that Postgres may yet lose. That was al
 |---|---|
 | Fences are at least 4 ms apart, where it was 2. | Each is two commits, so the most is still 500 a second. Dead rows are halved. The log's batches are 5 ms apart anyway. |
 | A lane is added when a fence is due, all are waiting, and the median of 15 waits would fill it. | One stall costs no login. A mean would also keep fences far apart for long after a standby's outage. |
-| There is one login at a time, a minute's pause after a failure, and a lane for each 24 connections that Postgres allows, up to four. | [FUL1](bugs/FUL1-the-nodes-logins-kept-postgres-shut.md). The second tailer has one lane. |
+| There is one login at a time, a minute's pause after a failure, and a lane for each 24 connections that Postgres allows, up to eight. | [FUL1](bugs/FUL1-the-nodes-logins-kept-postgres-shut.md). The second tailer has one lane. |
 | A new lane must show a row that the older ones wrote after its login. | The address may lead to a snapshot of the same machine, with the same start time. A new line has no last row to miss there. The model shows that hole. |
 | Lanes take turns. | One that lay idle could be forgotten by a firewall, or outlive a snapshot. |
 | One lane at a time asks how far an asynchronous standby has come. | That query is the dearest. |
@@ -45,6 +45,8 @@ From a commit's timestamp until the tailer gives it, in ms, as median and p99, a
 | 2 ms | synchronous | 18.3, 24.6 | 18.1, 24.3 | 17.2, 23.0 |
 | 5 ms | synchronous | 41.4, 57.7 | 36.6, 43.6 | 37.4, 43.5 |
 | 10 ms | synchronous | 82.2, 113.9 | 72.3, 89.8 | 66.3, 82.5 |
+
+Eight gain only where a wait is over 20 ms, and are opened only then. At full size, on a Postgres that was 90% busy, any commit took about 100 ms.
 
 On the real programs, with a flush of 6 ms, a standby, a crash and a failover, a commit reached a node after a mean of 47 ms against 56. The p99 to a client was 101 against 120, and no answer was wrong.
 

@@ -32,8 +32,8 @@ func Ask(ctx context.Context, conn *pgconn.PgConn) (Allowed, error) {
 // ForWrites is a node's default for its clients' writes. With two, a write that is stuck cannot keep out the others.
 func (a Allowed) ForWrites() int { return min(max(int(a)/6, 2), 16) }
 
-// ForFences is the most on which a tailer's fences overlap. Eight gain little more: see journal/3500.
-func (a Allowed) ForFences() int { return min(max(int(a)/24, 1), 4) }
+// ForFences is the most on which a tailer's fences overlap.
+func (a Allowed) ForFences() int { return min(max(int(a)/24, 1), 8) }
 
 // ForCopy is the most workers of a first copy.
 func (a Allowed) ForCopy() int { return min(max(int(a)/12, 1), 32) }
