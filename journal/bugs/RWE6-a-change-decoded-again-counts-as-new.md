@@ -1,6 +1,6 @@
 # RWE6. A failover that loses only heartbeats stops writes after an early restart
 
-This bug is open. It is what is left of [RWC3](RWC3-lost-heartbeats-stopped-writes.md).
+It was what was left of [RWC3](RWC3-lost-heartbeats-stopped-writes.md).
 
 **Found by.** An independent tester of the last repairs.
 
@@ -8,8 +8,11 @@ This bug is open. It is what is left of [RWC3](RWC3-lost-heartbeats-stopped-writ
 
 **Cause.** The slot had yet to confirm that change, so the new tailer decoded it again. It named it by its own line, whose fence the standby lacks.
 
-**What would fix it.** A tailer could keep the earlier name for a change that was delivered before, if Postgres is shown to have that very commit.
+**Fix.** A new tailer asks Postgres whether it has the log's last change, by that change's own line. If so, the changes up to it are the same commits, and keep that name.
+To skip all up to the last *delivery* would be wrong: restored files can lack the heartbeats after the change, and use their versions for other changes.
 
-**Tests.** `TestAChangeThatIsDecodedAgainKeepsItsEarlierLine`, which is expected to fail.
+**Tests.** `TestAChangeThatIsDecodedAgainKeepsItsEarlierLine`.
+
+**Cost.** One more query when a tailer starts.
 
 **It also failed RWC3's test once,** on busy cores: the new tailer began before the change. That test now waits until the slot has confirmed it, so each test has one of the two cases.

@@ -3,6 +3,7 @@ package tail
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -50,19 +51,27 @@ func isYoung(monotonic, wall time.Duration) bool {
 type quiet struct {
 	change string // as it follows a line's name. Before the first change it is the first commit, or see goOn.
 	fences int    // since then
+	// repeated is the version of an earlier Tail's last change, if Postgres has that very commit. The changes up to it
+	// are only decoded again, and a standby may have their first line and not this one.
+	repeated uint64
 }
 
 // quietFences spares a busy app's sockets two messages for each heartbeat, since they are told each name.
 const quietFences = 2
 
 // goOn takes over the last change of an earlier Tail, which has delivered a commit that this one does not start after.
-func (q *quiet) goOn(earlier seal.Delivery, generation string, timeline int32) {
-	switch own, ok := strings.CutPrefix(earlier.Line, fmt.Sprintf("%s.%d.", generation, timeline)); {
-	case !ok:
-	case strings.Contains(own, "."):
-		q.change, q.fences = own[strings.Index(own, "."):], quietFences
-	default:
-		q.change, q.fences = fmt.Sprintf(".%s.%x", own, earlier.Version), quietFences
+// Has says that Postgres has that change.
+func (q *quiet) goOn(earlier seal.Delivery, has bool, generation string, timeline int32) {
+	own, ok := strings.CutPrefix(earlier.Line, fmt.Sprintf("%s.%d.", generation, timeline))
+	if !ok {
+		return
+	}
+	q.change, q.fences = fmt.Sprintf(".%s.%x", own, earlier.Version), quietFences
+	if strings.Contains(own, ".") {
+		q.change = own[strings.Index(own, "."):]
+	}
+	if version, err := strconv.ParseUint(q.change[strings.LastIndex(q.change, ".")+1:], 16, 64); has && err == nil {
+		q.repeated = version
 	}
 }
 
@@ -70,7 +79,7 @@ func (q *quiet) goOn(earlier seal.Delivery, generation string, timeline int32) {
 func (q *quiet) pass(l line, commits []decodedCommit) {
 	q.fences++
 	for i, c := range slices.Backward(commits) {
-		if c.changes || i == 0 && q.change == "" {
+		if c.changes && c.version > q.repeated || i == 0 && q.change == "" {
 			q.change, q.fences = fmt.Sprintf("%s.%x", l.name[strings.LastIndex(l.name, "."):], c.version), 0
 			return
 		}

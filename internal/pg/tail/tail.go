@@ -154,9 +154,6 @@ func (t *Tail) begin(ctx context.Context) *Tail {
 	t.queue, t.done = make(chan row.Transaction, maxQueued), make(chan struct{})
 	t.room = semaphore.NewWeighted(queuedBytes())
 	t.confirmed.Store(t.start)
-	if last, f := t.options.Delivered, t.guard.fence; last.Epoch == t.epoch.ID && t.start <= last.Version && last.Version <= t.epoch.WALEnd {
-		f.quiet.goOn(last, f.generation, t.epoch.NowTimeline)
-	}
 	if t.source.furthest.Load() > t.epoch.WALEnd { // it is of a history that Postgres has lost
 		t.source.furthest.Store(0)
 	}
@@ -208,9 +205,23 @@ func (t *Tail) takeSlot(ctx context.Context, conn *pgx.Conn) error {
 	if err == nil {
 		err = t.recallState(ctx, conn)
 	}
+	if err == nil {
+		err = t.recallLastChange(ctx, conn)
+	}
 	if err != nil {
 		t.abandon()
 	}
+	return err
+}
+
+func (t *Tail) recallLastChange(ctx context.Context, conn *pgx.Conn) error {
+	last, f := t.options.Delivered, t.guard.fence
+	if last.Epoch != t.epoch.ID || last.Version < t.start || last.Version > t.epoch.WALEnd {
+		return nil
+	}
+	var has bool
+	err := conn.QueryRow(ctx, "select levada.has($1, $2) or levada.has_changes($1)", last.Line, last.Version).Scan(&has)
+	f.quiet.goOn(last, has, f.generation, t.epoch.NowTimeline)
 	return err
 }
 
