@@ -319,6 +319,18 @@ func (s *Socket) CloseIfFree(reason *protocol.Error) {
 	}
 }
 
+// Abandon is Close for a client that has hung up. It sends nothing more, which the client's kernel would only refuse.
+func (s *Socket) Abandon() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.flushed == nil {
+		s.dropQueued()
+		s.flushed = make(chan struct{})
+		s.settle()
+		s.owner.Closed()
+	}
+}
+
 func (s *Socket) closeLocked(reason *protocol.Error) {
 	if s.flushed != nil {
 		return

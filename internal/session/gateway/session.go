@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"io"
 	"net"
 	"net/netip"
 	"runtime/debug"
@@ -305,8 +306,11 @@ func unavailable(format string, args ...any) *protocol.Error {
 
 // end is the last thing that a session does. A cause that is a *protocol.Error goes to the client.
 func (c *session) end(cause error) {
-	reason, _ := errors.AsType[*protocol.Error](cause)
-	c.socket.Close(reason)
+	if reason, _ := errors.AsType[*protocol.Error](cause); reason == nil && c.reader.input.err == io.EOF {
+		c.socket.Abandon()
+	} else {
+		c.socket.Close(reason)
+	}
 	c.leaveSpares()
 	c.reader.share.release()
 	if c.writes != nil {

@@ -174,3 +174,18 @@ func TestReadinessTellsTheTruth(t *testing.T) {
 		t.Errorf("/live said %s", response.Status)
 	}
 }
+
+func TestOnlyAClientThatSaysGoodbyeIsAnswered(t *testing.T) {
+	everyWay(t, func(t *testing.T, r *rig) {
+		gone, _ := r.connect(helloOf(1))
+		polite, _ := r.connect(helloOf(2))
+		must(t, gone.Close())
+		polite.sendBytes(masked(ws.NewCloseFrame(nil)))
+		if op := polite.frame().Header.OpCode; op != ws.OpClose {
+			t.Errorf("the answer is a frame of the kind %v", op)
+		}
+		must(t, polite.Close())
+		r.await("connections", 0)
+		r.await("sent_frames", 3) // with the two welcomes
+	})
+}
