@@ -25,6 +25,9 @@ func openConn(ctx context.Context, config *pgconn.Config) (*conn, *pgconn.PgConn
 			c.history, err = strconv.ParseUint(string(results[1].Rows[0][0]), 10, 64)
 		}
 		if err == nil {
+			_, err = fresh.Prepare(ctx, copiedTypesName, copiedTypesSQL, nil)
+		}
+		if err == nil {
 			c.copiedTypes, err = copiedTypes(ctx, fresh)
 		}
 		return err

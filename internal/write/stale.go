@@ -55,6 +55,7 @@ const copiedTypesSQL = `
 			AND relname = ANY(ARRAY(SELECT name FROM named UNION SELECT lower(name) FROM named)::name[])))`
 
 const (
+	copiedTypesName   = "copied_types" // as which each connection prepares it, since planning it costs more than running it
 	identifierPattern = `("[^"]+"|(?:[\w$]|[^[:ascii:]])+)`
 	typePattern       = `%\s*type`
 )
@@ -63,7 +64,7 @@ const (
 // once, when it first runs the function.
 func copiedTypes(ctx context.Context, c *pgconn.PgConn) (string, error) {
 	patterns := [][]byte{[]byte(identifierPattern + `\s*\.\s*` + identifierPattern + `\s*` + typePattern), []byte(typePattern)}
-	answer := c.ExecParams(ctx, copiedTypesSQL, patterns, nil, nil, nil).Read()
+	answer := c.ExecPrepared(ctx, copiedTypesName, patterns, nil, nil).Read()
 	if answer.Err != nil {
 		return "", answer.Err
 	}

@@ -21,9 +21,13 @@ const (
 
 // censusSQL returns how many of some processes wait for a lock, how many compute for any node's writes, and how many should.
 // Postgres does not tell its cores, but max_worker_processes is commonly set by them, and is 8 by default.
-const censusSQL = `SELECT concat_ws(' ', count(*) FILTER (WHERE pid = ANY($1::int[]) AND wait_event_type = 'Lock'),
-	count(*) FILTER (WHERE wait_event IS NULL), greatest(8, current_setting('max_worker_processes')::int))
-FROM pg_stat_get_activity(NULL)
+// Describing a process is dear, and every node asks, so only those that run or wait for a lock are described.
+const censusSQL = `WITH busy AS MATERIALIZED (
+	SELECT pg_stat_get_backend_pid(id) AS process, waits
+	FROM pg_stat_get_backend_idset() id, pg_stat_get_backend_wait_event_type(id) waits WHERE waits IS NULL OR waits = 'Lock')
+SELECT concat_ws(' ', count(*) FILTER (WHERE pid = ANY($1::int[]) AND waits = 'Lock'),
+	count(*) FILTER (WHERE waits IS NULL), greatest(8, current_setting('max_worker_processes')::int))
+FROM busy, pg_stat_get_activity(process)
 WHERE state = 'active' AND application_name = current_setting('application_name') AND pid <> pg_backend_pid()`
 
 // census is what one look has found.
