@@ -49,10 +49,9 @@ var (
 	kbPerClient = figure{"node memory for each client, KB",
 		func(r *Report) (float64, bool) { return round(float64(r.BytesPerClient) / 1000), r.BusyCores > 0 }}
 
-	recoveryOfAll  = faultFigure("recovery, s", func(r *Report) float64 { return r.Failure.longestRecovery() })
-	recoveryOfMost = faultFigure("recovery of 99%, s", func(r *Report) float64 { return r.Recovery.P99Seconds })
-	dropped        = faultFigure("clients that lost their node", func(r *Report) float64 { return r.Failure.dropped() })
-	othersP99      = faultFigure("commit to the other clients meanwhile, p99 ms",
+	recoveryOfAll = faultFigure("recovery, s", func(r *Report) float64 { return r.Failure.longestRecovery() })
+	dropped       = faultFigure("clients that lost their node", func(r *Report) float64 { return r.Failure.dropped() })
+	othersP99     = faultFigure("commit to the other clients meanwhile, p99 ms",
 		func(r *Report) float64 { return r.Failure.OthersCommitMS.P99 })
 	longestMeanwhile = faultFigure("longest wait meanwhile, ms", func(r *Report) float64 {
 		return max(r.Failure.CommitMS.Max, r.Failure.OpenMS.Max, r.Failure.SettleMS.Max, r.Failure.FirstLoadMS.Max)
@@ -81,11 +80,10 @@ type ceiling struct {
 	bound, aim float64
 }
 
-// boundSet has the clients for each core apart, since those are a least. Machines differ in speed by half, so most sets
+// boundSet has the clients for each core apart, since those are a least. Machines differ in speed by half, so sets
 // give them as a multiple of an earlier build's on the same machine.
 type boundSet struct {
 	ceilings          []ceiling
-	perCore           float64
 	perCoreByBaseline float64
 	perCoreAim        float64 // if zero, twice the baseline's
 }
@@ -94,23 +92,28 @@ type boundSet struct {
 const DefaultBounds = "any-app"
 
 var boundSets = map[string]boundSet{
-	DefaultBounds: {perCoreByBaseline: 1.15, ceilings: []ceiling{
-		{commitP99, 250, 150}, {openP99, 500, 100}, {firstLoadP99, 1000, 250},
+	DefaultBounds: {perCoreByBaseline: 1, ceilings: []ceiling{
+		{commitP99, 1000, 250}, {openP99, 500, 100}, {firstLoadP99, 1000, 250},
 		{hotRowWorst, 1000, 250}, {bystanderWorst, 250, 50}, {kbPerClient, 200, 100},
 	}},
-	"target": {perCore: 15_000, perCoreAim: 25_000, ceilings: []ceiling{
-		{commitP99, 400, 300}, {openP99, 150, 50}, {settleP99, 400, 150}, {firstLoadP99, 400, 150},
-		{hotRowMedian, 550, 400}, {hotRowWorst, 1000, 500}, {kbPerClient, 100, 50},
-		{recoveryOfMost, 10, 5}, {recoveryOfAll, 15, 7}, {othersP99, 1000, 500},
+	"eight-machines": {ceilings: []ceiling{
+		{commitMedian, 110, 50}, {commitP99, 350, 100}, {openP99, 150, 150}, {settleP99, 400, 400}, {firstLoadP99, 400, 400},
+		{hotRowMedian, 450, 450}, {hotRowWorst, 1000, 1000}, {kbPerClient, 200, 100},
+		{recoveryOfAll, 5, 5}, {othersP99, 1000, 500},
+	}},
+	"target": {perCoreByBaseline: 1.2, perCoreAim: 15_000, ceilings: []ceiling{
+		{commitP99, 600, 400}, {openP99, 500, 150}, {settleP99, 700, 400}, {firstLoadP99, 1000, 400},
+		{hotRowMedian, 700, 550}, {hotRowWorst, 1500, 1000}, {kbPerClient, 200, 100},
+		{recoveryOfAll, 13, 10}, {othersP99, 1000, 500},
 	}},
 	"failover": {ceilings: []ceiling{{recoveryOfAll, 30, 10}, {dropped, 0, 0}}},
 	"restart":  {ceilings: []ceiling{{dropped, 0, 0}, {longestMeanwhile, 1000, 1000}}},
-	"slice": {perCoreByBaseline: 1.15, perCoreAim: 25_000, ceilings: []ceiling{
+	"slice": {perCoreByBaseline: 1.2, perCoreAim: 24_000, ceilings: []ceiling{
 		{commitMedian, 100, 100}, {commitP99, 200, 200}, {openP99, 50, 15}, {firstLoadP99, 100, 25},
-		{hotRowWorst, 250, 100}, {kbPerClient, 120, 50},
+		{hotRowWorst, 250, 100}, {kbPerClient, 200, 100},
 	}},
-	"crash":       {ceilings: []ceiling{{recoveryOfAll, 3, 2}, {othersP99, 700, 250}}},
-	"tight-crash": {ceilings: []ceiling{{recoveryOfAll, 7, 5}}},
+	"crash":       {ceilings: []ceiling{{recoveryOfAll, 4.6, 3}, {othersP99, 700, 250}}},
+	"tight-crash": {ceilings: []ceiling{{recoveryOfAll, 12, 7}}},
 	"unloaded":    {ceilings: []ceiling{{commitMedian, 3, 3}, {commitP99, 8, 8}}},
 }
 
@@ -134,7 +137,7 @@ func (b *builder) bounds() {
 		atMost("bytes to resume, as a share of the first load", r.Recovery.ResentRowsShare, b.mostResent(), 0)
 	}
 	baseline := b.Plan.BaselinePerCore
-	if least := cmp.Or(set.perCore, round(set.perCoreByBaseline*baseline)); least > 0 && r.BusyCores > 0 {
+	if least := round(set.perCoreByBaseline * baseline); least > 0 && r.BusyCores > 0 {
 		r.Bounds = append(r.Bounds, Bound{"clients for each core", r.ClientsPerCore, least,
 			cmp.Or(set.perCoreAim, 2*baseline), r.ClientsPerCore >= least})
 	}

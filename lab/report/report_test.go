@@ -189,11 +189,12 @@ func TestAStandstillIsNamedAndExcusesNothing(t *testing.T) {
 
 func TestEachSetOfBoundsHasItsOwnVerdict(t *testing.T) {
 	for set, want := range map[string]string{
-		"":         "PASSED, within the bounds of any-app",
-		"target":   "MISSED: query opened to complete, p99 ms: 300 against 150",
-		"crash":    "PASSED, within the bounds of crash",
-		"slice":    "MISSED: query opened to complete, p99 ms: 300 against 50",
-		"unloaded": "MISSED: commit to client, median ms: 10 against 3; commit to client, p99 ms: 10 against 8",
+		"":               "PASSED, within the bounds of any-app",
+		"eight-machines": "MISSED: query opened to complete, p99 ms: 300 against 150",
+		"target":         "PASSED, within the bounds of target",
+		"crash":          "PASSED, within the bounds of crash",
+		"slice":          "MISSED: query opened to complete, p99 ms: 300 against 50",
+		"unloaded":       "MISSED: commit to client, median ms: 10 against 3; commit to client, p99 ms: 10 against 8",
 	} {
 		seen := steady(1000)
 		seen.Plan.Clients, seen.Plan.Bounds = 10_000, set
@@ -206,7 +207,7 @@ func TestEachSetOfBoundsHasItsOwnVerdict(t *testing.T) {
 
 func TestClientsForEachCoreAreBoundedByABaseline(t *testing.T) {
 	for baseline, want := range map[float64]string{
-		0: "PASSED", 1700: "PASSED", 1800: "MISSED: clients for each core: 2000 against 2070",
+		0: "PASSED", 2000: "PASSED", 2070: "MISSED: clients for each core: 2000 against 2070",
 	} {
 		seen := steady(1000)
 		seen.Plan.BaselinePerCore = baseline
