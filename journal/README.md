@@ -1044,3 +1044,5 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3520](3520-a-delay-ends-with-a-tick.md) A delay ends with a tick
 - [3600](3600-when-a-version-vouches-for-nothing.md) When a version vouches for nothing
 - [3521](3521-the-links-pace-on-trial.md) The link's pace on trial
+- [3640](3640-eight-machines-and-five.md) Eight machines and five, at f8299e67
+- [3641](3641-the-mended-overload-at-full-size.md) The mended overload at full size
