@@ -116,7 +116,11 @@ func (t *Type) format(c Cell) string {
 		}
 		return strconv.FormatFloat(c.Float(), 'g', -1, t.FloatBits())
 	case UUID:
-		return fmt.Sprintf("%x-%x-%x-%x-%x", c[:4], c[4:6], c[6:8], c[8:10], c[10:])
+		text := make([]byte, 0, 37)
+		for _, group := range [...][]byte{c[:4], c[4:6], c[6:8], c[8:10], c[10:]} {
+			text = append(hex.AppendEncode(text, group), '-')
+		}
+		return string(text[:len(text)-1])
 	case Date, Time, Timestamp:
 		return t.formatTime(c.Int())
 	case Bytes:

@@ -79,7 +79,9 @@ func ComparisonsOf(name string) Comparisons {
 // CheckSpelling refuses a value for a comparison if Postgres might read it as one that it prints otherwise. A write needs
 // no such check, since Postgres itself reads that value.
 func (t *Type) CheckSpelling(c Cell) error {
-	if s, known := spellings[t.Name]; known && t.Compares != "" && c != nil && !s.matches(string(c)) {
+	if t.Compares == "" || c == nil {
+		return nil
+	} else if s, known := spellings[t.Name]; known && !s.matches(string(c)) {
 		return fmt.Errorf("to compare with %.60q, spell it as Postgres prints a value of type %s, such as %s",
 			c, t.Name, s.example)
 	}

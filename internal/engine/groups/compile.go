@@ -115,7 +115,7 @@ func (step *compileStep) Finish(err error) {
 	if g.state == left {
 		return
 	}
-	if crash := (*sched.Panic)(nil); errors.As(err, &crash) {
+	if crash, ok := errors.AsType[*sched.Panic](err); ok {
 		step.queries[step.done].err = crash
 		step.done++
 	}

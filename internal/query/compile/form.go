@@ -38,7 +38,12 @@ func (k Key) ArgsRow() row.Row { return raw.Bytes(k.Args) }
 
 // Form is a query in canonical form, with its rules applied.
 type Form struct {
-	Key    Key
+	Key Key
+	*pattern
+}
+
+// pattern is what the forms of all requests that compile alike have in common. It never changes.
+type pattern struct {
 	Kind   Kind
 	Gather int           // the column whose values a ValueSet gathers
 	Zones  []*zone.Rules // that its clients are sent with its rows
@@ -64,7 +69,7 @@ func (c *compilation) form(kind Kind, roots []*query.Query, gather int, granted 
 		}
 	}
 	shape, args, tables := query.Dissect(binary.AppendVarint([]byte{byte(kind)}, int64(gather)), granted, roots)
-	f := Form{Kind: kind, Gather: gather, Of: c.of, roots: roots, secret: c.rules.Secrets(tables)}
+	f := Form{pattern: &pattern{Kind: kind, Gather: gather, Of: c.of, roots: roots, secret: c.rules.Secrets(tables)}}
 	if kind == SharedRows || kind == CommonRows {
 		f.Zones = c.NamedZones
 	}

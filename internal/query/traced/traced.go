@@ -47,7 +47,6 @@ type Question interface {
 type Trace struct {
 	frame   Frame
 	steps   []step
-	answers []int // of the steps that are questions
 	known   map[stepKey]int
 	spoiled bool
 	bound   bound
@@ -98,7 +97,8 @@ func Compare(q Question, a, b Value) int {
 	answer, known := t.known[s.key()]
 	if !known {
 		answer = q.Answer(a.bytes, b.bytes)
-		t.steps, t.answers, t.known[s.key()] = append(t.steps, s), append(t.answers, answer), answer
+		s.answer = answer
+		t.steps, t.known[s.key()] = append(t.steps, s), answer
 	}
 	return answer
 }
@@ -155,9 +155,10 @@ func derive(t *Trace, s step, from Source, operands []Value) (Value, error) {
 
 // step makes the next Value of a Frame, unless it asks.
 type step struct {
-	kind stepKind
-	op   any
-	of   []Place
+	kind   stepKind
+	op     any
+	of     []Place
+	answer int // if it asks
 }
 
 type stepKind uint8
@@ -247,6 +248,9 @@ func (m *Meter) Over() bool { return m.left < 0 }
 
 func (b *bound) allows(f *Frame) bool {
 	sum := b.constants
+	if sum+len(b.places)*len(f.room) <= b.limit {
+		return true
+	}
 	for _, place := range b.places {
 		sum += len(f.values[place])
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/sys/invariants"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 // Frame has the Values for one set of inputs, by their places. It can be used again and again.
@@ -37,16 +38,19 @@ type Tree[T any] struct {
 	root   atomic.Pointer[node[T]]
 }
 
-// node is the steps that follow some answers, up to and including the next question. Nothing in it ever changes.
+// node is the rest of one trace, from where it parted from an earlier one. Nothing in it ever changes.
+//
+// Most inputs take the way of an early trace, and so read only a node or two, each of which lies in one piece of memory.
 type node[T any] struct {
-	steps    []step
-	branches []branch[T] // none at a leaf
-	outcome  T
-	bound    bound
+	steps   []step
+	forks   []fork[T]
+	outcome T
+	bound   bound
 }
 
-type branch[T any] struct {
-	answer int
+// fork is the way on from one of a node's questions, for another answer than the step has.
+type fork[T any] struct {
+	step, answer int
 	*node[T]
 }
 
@@ -59,27 +63,31 @@ func (t *Tree[T]) Find(f *Frame, from Source) (outcome T, found bool) {
 	if f.values, f.room = f.values[:0], f.room[:0]; cap(f.room) > 2*mostBytes {
 		*f = Frame{}
 	}
+nodes:
 	for n := t.root.Load(); n != nil; {
-		answer := 0
+		mapped.PrefetchAll(n.steps)
 		for i := range n.steps {
-			if s := &n.steps[i]; s.kind == asks {
-				answer = s.op.(Question).Answer(f.values[s.of[0]], f.values[s.of[1]])
-			} else if f.take(s, from) != nil || len(f.room) > mostBytes {
-				return outcome, false
+			if s := &n.steps[i]; s.kind != asks {
+				if f.take(s, from) != nil || len(f.room) > mostBytes {
+					return outcome, false
+				}
+			} else if answer := s.op.(Question).Answer(f.values[s.of[0]], f.values[s.of[1]]); answer != s.answer {
+				n = n.next(i, answer)
+				continue nodes
 			}
 		}
-		if n.branches == nil && n.bound.allows(f) {
+		if n.bound.allows(f) {
 			return n.outcome, true
 		}
-		n = n.next(answer)
+		break
 	}
 	return outcome, false
 }
 
-func (n *node[T]) next(answer int) *node[T] {
-	for _, b := range n.branches {
-		if b.answer == answer {
-			return b.node
+func (n *node[T]) next(step, answer int) *node[T] {
+	for _, f := range n.forks {
+		if f.step == step && f.answer == answer {
+			return f.node
 		}
 	}
 	return nil
@@ -93,37 +101,44 @@ func (t *Tree[T]) Add(trace *Trace, outcome T) (bytes int) {
 	t.adding.Lock()
 	defer t.adding.Unlock()
 	leaf := node[T]{outcome: outcome, bound: trace.bound}
-	t.root.Store(t.root.Load().with(trace.steps, trace.answers, &leaf, &bytes))
+	t.root.Store(t.root.Load().with(trace.steps, leaf, &bytes))
 	return bytes
 }
 
 // with returns a copy of a node, which may be nil, that also has the way to a leaf.
-func (n *node[T]) with(steps []step, answers []int, leaf *node[T], bytes *int) *node[T] {
-	own := steps
-	if len(answers) > 0 {
-		own = steps[:1+slices.IndexFunc(steps, func(s step) bool { return s.kind == asks })]
+func (n *node[T]) with(steps []step, leaf node[T], bytes *int) *node[T] {
+	if n == nil {
+		leaf.steps, *bytes = packed(steps), sizeOf(steps)
+		return &leaf
 	}
-	var out node[T]
-	switch {
-	case n == nil && len(answers) == 0:
-		out = *leaf
-		fallthrough
-	case n == nil:
-		out.steps, *bytes = slices.Clone(own), *bytes+sizeOf(own)
-	case !slices.EqualFunc(n.steps, own, func(a, b step) bool { return a.key() == b.key() }):
-		if invariants.Enabled {
-			panic("traced: the same answers have led to other steps, so the computation depends on something else")
+	for i, had := range n.steps {
+		if i == len(steps) || had.key() != steps[i].key() {
+			break
+		} else if answer := steps[i].answer; answer != had.answer {
+			out, next := *n, n.next(i, answer).with(steps[i+1:], leaf, bytes)
+			out.forks = slices.DeleteFunc(slices.Clone(n.forks), func(f fork[T]) bool { return f.step == i && f.answer == answer })
+			out.forks = append(out.forks, fork[T]{i, answer, next})
+			return &out
 		}
-		return n
-	default:
-		out = *n
 	}
-	if len(answers) > 0 {
-		next := out.next(answers[0]).with(steps[len(own):], answers[1:], leaf, bytes)
-		others := slices.DeleteFunc(slices.Clone(out.branches), func(b branch[T]) bool { return b.answer == answers[0] })
-		out.branches = append(others, branch[T]{answers[0], next})
+	if invariants.Enabled && !slices.EqualFunc(n.steps, steps, func(a, b step) bool { return a.key() == b.key() }) {
+		panic("traced: the same answers have led to other steps, so the computation depends on something else")
 	}
-	return &out
+	return n
+}
+
+// packed returns a copy of some steps whose operands lie together.
+func packed(steps []step) []step {
+	steps = slices.Clone(steps)
+	var all []Place
+	for _, s := range steps {
+		all = append(all, s.of...)
+	}
+	for i := range steps {
+		n := len(steps[i].of)
+		steps[i].of, all = all[:n:n], all[n:]
+	}
+	return steps
 }
 
 func sizeOf(steps []step) int {

@@ -88,6 +88,13 @@ func PrefetchSlice[T any](s []T) {
 	}
 }
 
+// PrefetchAll is Prefetch for a whole slice.
+func PrefetchAll[T any](s []T) {
+	if len(s) > 0 {
+		Prefetch(&s[0], 1+len(s)*int(unsafe.Sizeof(s[0]))/CacheLine)
+	}
+}
+
 // PrefetchBehind is Prefetch for what an interface value points to.
 func PrefetchBehind(value any, lines int) { prefetch((*[2]uintptr)(unsafe.Pointer(&value))[1], lines) }
 
