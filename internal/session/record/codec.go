@@ -129,13 +129,19 @@ type decoder struct {
 func (d *decoder) run(r *patch.Record) {
 	table, length := d.small(), uint64(d.small())
 	split := min(length, headBytes)
-	var head uint64
-	var key []byte
+	lead := appendNumbers(make([]byte, 0, 2*binary.MaxVarintLen32), uint64(table), length) // of each item
+	keys, head := r.Keys, uint64(0)
 	for n := d.number(); n > 0 && !d.bad; n-- {
 		head += d.number()
-		key = append(binary.BigEndian.AppendUint64(key[:0], head), d.take(length-split)...)
-		r.Keys, r.Counts = r.Keys.Append(table, key[headBytes-split:]), append(r.Counts, 1)
+		for _, b := range lead {
+			keys = append(keys, b)
+		}
+		keys = binary.BigEndian.AppendUint64(keys, head<<(8*(headBytes-split)))[:len(keys)+int(split)]
+		if r.Counts = append(r.Counts, 1); length > split {
+			keys = append(keys, d.take(length-split)...)
+		}
 	}
+	r.Keys = keys
 }
 
 func (d *decoder) number() uint64 {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/levada-sync/levada/internal/sys/mapped"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -73,6 +74,17 @@ func (s *Keys) add(keys protocol.Items) {
 		s.bytes = append(s.bytes, key...)
 		s.keys = append(s.keys, keyEntry{table: table, start: uint32(start), end: uint32(len(s.bytes))})
 		*slot = uint32(len(s.keys))
+	}
+}
+
+// prefetch starts to fetch a small table in one sweep. It has left the processor's cache while the client's views were opened,
+// and each of its lines would otherwise be waited for alone.
+func (s *Keys) prefetch() {
+	const mostKeys = 4096
+	if len(s.keys) <= mostKeys {
+		mapped.PrefetchAll(s.slots)
+		mapped.PrefetchAll(s.keys)
+		mapped.PrefetchAll(s.bytes)
 	}
 }
 

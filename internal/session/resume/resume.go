@@ -58,6 +58,9 @@ func (h *byKeys) Forget(kept func(table uint32) bool) {
 }
 
 func (h *byKeys) Has(t *row.Table, r row.Row, changed uint64) bool {
+	if h.key == nil {
+		h.keys.prefetch()
+	}
 	h.key = t.AppendKey(h.key[:0], r)
 	k := h.keys.find(t.ID, h.key)
 	if k == nil || k.state == forgotten || k.state == lost {
