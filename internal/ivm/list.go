@@ -33,16 +33,15 @@ type stage struct {
 	reopened    bool           // the empty windows are to be read again
 	reread      bool           // too many may, so every window is to be read again
 
-	orphaned    bool     // some window is to be dropped
-	unsettled   []window // by their hashes and ids: the windows that may be short, or may show the wrong rows
-	read        []candidate
-	unkept      []store.Stored // the rows of the last of those, which have yet to be copied
-	best        []ranked       // the rows that a refill of a ranked list has kept so far
-	bestBytes   int            // of their keys
-	tally       access.Tally   // of the lookups that have filled its windows
-	failing     int            // rows that this pass has read for the list, and keeps only for their evidence
-	measuring   int            // the work of reading totals, which a later refill will not have
-	rows, bytes int            // that this pass has read for the list and will show
+	orphaned    bool         // some window is to be dropped
+	unsettled   []window     // by their hashes and ids: the windows that may be short, or may show the wrong rows
+	read        []candidate  // for the windows that are being settled; the last have their rows in the pass's unkept
+	best        []ranked     // the rows that a refill of a ranked list has kept so far
+	bestBytes   int          // of their keys
+	tally       access.Tally // of the lookups that have filled its windows
+	failing     int          // rows that this pass has read for the list, and keeps only for their evidence
+	measuring   int          // the work of reading totals, which a later refill will not have
+	rows, bytes int          // that this pass has read for the list and will show
 }
 
 // demand tells the list of a relation that a parent row has been shown (+1) or hidden (-1).
@@ -60,7 +59,7 @@ type candidate struct {
 
 func (p *pass) beginStage(n *Node) *stage {
 	s := &p.stage
-	*s = stage{pass: p, list: &p.lists[n.number], node: n, rejudge: s.rejudge[:0], unsettled: s.unsettled[:0], read: s.read, unkept: s.unkept}
+	*s = stage{pass: p, list: &p.lists[n.number], node: n, rejudge: s.rejudge[:0], unsettled: s.unsettled[:0], read: s.read}
 	return s
 }
 
@@ -95,8 +94,8 @@ func (l *list) apply(s *stage, changes []*store.Change) {
 		}
 	}
 	s.followParents()
-	for _, w := range s.unsettled {
-		s.settle(l.place(w.hash, w.id))
+	for some := range slices.Chunk(s.unsettled, store.ExpectedAtOnce) {
+		s.settleAll(some)
 	}
 	s.dropWindows()
 	if s.fresh || s.reread {
@@ -365,25 +364,58 @@ func (s *stage) unsettle(w *window) {
 	}
 }
 
-// settle restores the invariant of a window, and has it show the rows up to its limit.
-func (s *stage) settle(place int) {
-	w, limit := &s.windows[place], s.limit()
-	w.dirty = false
-	from, to := s.span(w)
-	passing := 0
-	for i := from; i < to; i++ {
-		if s.counts(s.node, i, to) {
-			passing++
+// settling is one window on its way through settleAll.
+type settling struct {
+	*window
+	passing  int // of its entries
+	isShort  bool
+	from, to int // the candidates that have been read for it, among the stage's
+}
+
+// settleAll settles a few windows. It takes them through each step together, so that their waits for memory overlap.
+func (s *stage) settleAll(windows []window) {
+	var room [store.ExpectedAtOnce]settling
+	all, parents := room[:len(windows)], make([]row.Row, 0, len(room))
+	for i, named := range windows {
+		w := &all[i]
+		w.window = &s.windows[s.place(named.hash, named.id)]
+		from, to := s.span(w.window)
+		for i := from; i < to; i++ {
+			if s.counts(s.node, i, to) {
+				w.passing++
+			}
+		}
+		w.isShort = w.parents > 0 && !w.complete && w.passing < s.limit()
+		if w.isShort && from == to && !s.node.isRanked() {
+			parents = append(parents, w.parent.Cells())
 		}
 	}
-	switch began := s.Work; {
-	case w.parents == 0 || w.complete || passing >= limit:
-	case s.node.isRanked():
-		to += s.refillRanked(w, from, to, passing)
-	default:
-		if to += s.refill(w, from, to, passing); s.node.earns {
-			s.earn(w, s.Work-began)
+	s.Expect(s.node.Source, parents)
+	for len(all) > 0 {
+		n := 0
+		for ; n < len(all) && len(s.read) < rows.InternedAtOnce; n++ { // more would be retained beyond the budget's checks
+			if w := &all[n]; w.isShort && !s.node.isRanked() {
+				s.refill(w)
+			}
 		}
+		s.keepRead()
+		for i := range n {
+			s.settle(&all[i])
+		}
+		clear(s.read)
+		s.read, all = s.read[:0], all[n:]
+	}
+}
+
+// settle restores the invariant of a window, and has it show the rows up to its limit.
+func (s *stage) settle(filled *settling) {
+	w, limit := filled.window, s.limit()
+	w.dirty = false
+	from, to := s.span(w)
+	if filled.isShort && s.node.isRanked() {
+		to += s.refillRanked(w, from, to, filled.passing)
+	} else if filled.isShort {
+		to += s.enter(w, to, s.read[filled.from:filled.to])
 	}
 	most := limit + 2*s.spare() + int(w.earned)
 	if w.parents == 0 {
@@ -391,8 +423,7 @@ func (s *stage) settle(place int) {
 	}
 	s.Spend((to - from) / 64)
 
-	end := to
-	passing = 0
+	end, passing := to, 0
 	for i := from; i < to; i++ {
 		if passing == most && end == to {
 			end, w.complete = i, false

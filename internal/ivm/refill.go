@@ -4,21 +4,21 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
-	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
-// refill reads the rows after a window's last entry, until it has its limit and its spare rows. It returns how many
-// entries it has added.
-func (s *stage) refill(w *window, from, to, passing int) int {
-	n, limit := s.node, s.limit()
+// refill reads the rows after a window's last entry, until it has its limit and its spare rows. They become candidates.
+func (s *stage) refill(w *settling) {
+	n, limit, passing, began := s.node, s.limit(), w.passing, s.Work
+	w.from = len(s.read)
 	q := access.Request{Source: n.Source, Parent: w.parent.Cells(), Want: limit, Tally: &s.tally}
 	if limit != access.All {
 		q.Want = limit + s.spare() - passing
 	}
-	if from < to {
+	if from, to := s.span(w.window); from < to {
 		q.After = s.entries[to-1].row.Cells()
 	}
 	// A source without an order can give a row twice, so its rows are counted only once they have been sorted.
@@ -38,68 +38,66 @@ func (s *stage) refill(w *window, from, to, passing int) int {
 		if v.passes && !unordered && passing < limit {
 			passing, s.rows, s.bytes = passing+1, s.rows+1, s.bytes+size
 			s.checkBudget(s.rows, s.bytes)
-		} else if unordered && len(s.read) >= sortAt {
-			s.sortRead()
-			sortAt = len(s.read) + len(s.read)/2 + 64
+		} else if unordered && len(s.read)-w.from >= sortAt {
+			s.keepRead()
+			kept, _, _ := s.sortRead(s.read[w.from:])
+			s.read, sortAt = s.read[:w.from+len(kept)], len(kept)+len(kept)/2+64
 		}
 		return v.passes
 	})
-	if s.keepRead(); unordered {
-		s.rows, s.bytes = s.sortRead()
+	if w.to, w.complete = len(s.read), outcome == access.Exhausted; n.earns {
+		s.earn(w.window, s.Work-began)
 	}
-	w.complete = outcome == access.Exhausted
-	added := len(s.read)
-	s.insert(n, to, added)
-	for i, c := range s.read {
-		s.set(w, to+i, c)
+}
+
+// enter makes entries of a window's candidates, at its end. It returns how many.
+func (s *stage) enter(w *window, end int, read []candidate) int {
+	if s.node.Source.Order == nil {
+		read, s.rows, s.bytes = s.sortRead(read)
 	}
-	clear(s.read)
-	s.read = s.read[:0]
-	return added
+	s.insert(s.node, end, len(read))
+	for i, c := range read {
+		s.set(w, end+i, c)
+	}
+	return len(read)
 }
 
 // addRead takes a row that refill has found, and returns the size of its entry. Small rows are copied a few at a time, so
 // that the waits for memory overlap.
 func (s *stage) addRead(found store.Stored, v verdict) (size int) {
-	s.read, s.unkept = append(s.read, candidate{verdict: v}), append(s.unkept, found)
-	if q := s.node.Query; q.Families == 0 && len(found.Row) < bytesPerWork && len(s.unkept) < keptAtOnce {
-		return len(found.Row)
+	q := s.node.Query
+	if q.Families != 0 || len(found.Row) >= bytesPerWork {
+		s.keepRead()
+		s.read = append(s.read, candidate{s.entryOf(found), v})
+		return len(s.read[len(s.read)-1].row.Cells())
 	}
-	s.keepRead()
-	return len(s.read[len(s.read)-1].row.Cells())
+	s.read = append(s.read, candidate{verdict: v})
+	if s.unkept.Add(q.Table, found.Row, found.Version); s.unkept.Len() == rows.InternedAtOnce {
+		s.keepRead()
+	}
+	return len(found.Row)
 }
 
-const keptAtOnce = 16
-
+// keepRead gives every candidate its row.
 func (s *stage) keepRead() {
-	if len(s.unkept) > 1 {
-		var slots [keptAtOnce]mapped.Span
-		for i, found := range s.unkept {
-			slots[i] = s.env.Rows.Expect(s.node.Query.Table, found.Row)
-		}
-		mapped.Fetch(slots[:len(s.unkept)]...)
+	if last := s.read[len(s.read)-s.unkept.Len():]; len(last) > 0 {
+		s.env.Rows.InternAll(&s.unkept, func(i int, r rows.Row) { last[i].row = s.retained.take(r) })
 	}
-	for i, found := range s.unkept {
-		s.read[len(s.read)-len(s.unkept)+i].row = s.entryOf(found)
-	}
-	clear(s.unkept)
-	s.unkept = s.unkept[:0]
 }
 
-// sortRead puts the rows that refill has read in order, each once. It checks the budget, and returns how many rows and
-// bytes the list has read with them.
-func (s *stage) sortRead() (count, bytes int) {
-	s.keepRead()
-	if n := s.node; len(s.read) > 1 {
-		access.Sort(&s.Reader, n.Query.Table, n.order, s.read, func(c candidate) row.Row { return c.row.Cells() })
-		s.read = slices.CompactFunc(s.read, func(a, b candidate) bool { return a.row.SameKey(b.row) })
+// sortRead puts a window's candidates in order, each once. It checks the budget, and returns how many rows and bytes the
+// list has read with them.
+func (s *stage) sortRead(read []candidate) (kept []candidate, count, bytes int) {
+	if n := s.node; len(read) > 1 {
+		access.Sort(&s.Reader, n.Query.Table, n.order, read, func(c candidate) row.Row { return c.row.Cells() })
+		read = slices.CompactFunc(read, func(a, b candidate) bool { return a.row.SameKey(b.row) })
 	}
 	count, bytes = s.rows, s.bytes
-	for _, c := range s.read {
+	for _, c := range read {
 		if c.passes {
 			count, bytes = count+1, bytes+len(c.row.Cells())
 		}
 	}
 	s.checkBudget(count, bytes)
-	return count, bytes
+	return read, count, bytes
 }

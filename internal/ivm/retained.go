@@ -148,14 +148,15 @@ func (p *pass) shed() {
 	}
 }
 
-func (v *View) shedNow() {
-	before := len(v.retained.rows)
-	v.eachRow(func(r *rows.Row) {
-		if sent, _ := v.result.Rows.Has(r.Key); sent != *r { // they are also equal if there is no row
-			v.retained.note(r, sent)
+func (p *pass) shedNow() {
+	before := len(p.retained.rows)
+	p.sent.Reset(p.result.Rows)
+	p.eachRow(func(r *rows.Row) {
+		if _, sent := p.sent.Find(r.Key); sent != *r { // they are also equal if there is no row
+			p.retained.note(r, sent)
 		}
 	})
-	v.retained.keepNoted(before)
+	p.retained.keepNoted(before)
 }
 
 // note takes a row of an operator, and the other version that the result has, if any. It lists the row for keepNoted and

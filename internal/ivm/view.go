@@ -84,6 +84,7 @@ type Input struct {
 	Feeds    []rows.Set      // for a personal part: its shared part's Exports at that tick, or nil if they are the same
 	Steps    []*FeedChange   // optional: how those came about, in order; their sets must be retained
 	Loans    Loans           // optional, for Hydrate
+	KeyRoom  []route.Key     // optional: memory for the keys of the Output
 	// Pause, if set, is called after each slice of work, with the work done so far. It returns false to abandon the pass.
 	Pause func(work int) bool
 	// Late, if set, is asked every few microseconds of work whether the slice has taken too long, and is to end before
@@ -180,6 +181,8 @@ type pass struct {
 	exports       [][]rows.Member // likewise, for each export
 	demands       [][]demand      // by Node.number
 	mentionDeltas []rows.Member
+	unkept        rows.Batch     // the rows of the stage's last candidates, which have yet to be copied
+	sent          rows.Directory // of the result, for shed
 	key           []byte
 	piece         row.Row
 	rankKey       row.Row
@@ -237,6 +240,7 @@ func (v *View) execute(env *Env, in Input, body func(*pass)) (out Output) {
 	p.Work = 0
 	p.beginSlice()
 	p.split.Reset(v.args)
+	p.out.Routes.Keys = in.KeyRoom[:0]
 	p.router.Begin(v.plan.Routing, &v.routes, env.Hasher, p.slack())
 	v.active, v.retained.table, p.judge.remembered = p, env.Rows, 0
 	defer func() {
@@ -293,7 +297,7 @@ func (p *pass) recycle() {
 	clear(p.judge.findings)
 	p.Reader.Reset()
 	p.View, p.in, p.out, p.reading = nil, Input{}, Output{}, stage{}
-	if cap(p.deltas)+cap(p.made) <= 2*largest {
+	if cap(p.deltas)+cap(p.made)+p.sent.Len() <= 3*largest {
 		passes.Put(p)
 	}
 }

@@ -258,6 +258,7 @@ func (w *world) compareScans(r Reader, x *row.Index, rows map[string]Stored) err
 			return fmt.Errorf("index %d of %s, [%.40x, %.40x): counted %d rows of %d",
 				x.Number, x.Table.Name, low, high, got, len(want))
 		}
+		Expect(r, x, []Range{{low, high}, {high, low}, {low, nil}}, reverse)
 		cursor := r.Scan(x, low, high, reverse)
 		for i, key := range append(want, "") {
 			if got, ok := cursor.Next(); ok != (key != "") || !sameStored(got, byKey[key]) {

@@ -117,14 +117,18 @@ func (t *layers) sideBytes(local localIndex) (size int64) {
 // prefetchFilters starts to fetch what the filters of the smaller layers know of a hash, so that it has arrived by the
 // time that the largest run has been searched.
 func (p *indexParts) prefetchFilters(hash filter.Hash) {
-	spans := make([]mapped.Span, 0, manyRuns)
-	for _, part := range p.runs[min(1, len(p.runs)):] {
-		spans = append(spans, part.entries.FilterSpan(hash))
+	mapped.Fetch(p.filterSpans(make([]mapped.Span, 0, manyRuns), hash, min(1, len(p.runs)))...)
+}
+
+// filterSpans adds to dst the memory in which the layers' filters know of a hash, but for so many of the largest runs.
+func (p *indexParts) filterSpans(dst []mapped.Span, hash filter.Hash, skipped int) []mapped.Span {
+	for _, part := range p.runs[skipped:] {
+		dst = append(dst, part.entries.FilterSpan(hash))
 	}
 	for _, part := range p.lists {
-		spans = append(spans, part.rows.FilterSpan(part.number, hash))
+		dst = append(dst, part.rows.FilterSpan(part.number, hash))
 	}
-	mapped.Fetch(spans...)
+	return dst
 }
 
 // readLeaves brings in the leaf that each run has at some of a range's bounds, so that many runs cost one wait.

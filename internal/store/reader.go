@@ -133,6 +133,18 @@ func (r *reader) Close() error {
 	return r.err
 }
 
+var readers = sync.Pool{New: func() any { return new(reader) }}
+
+// Recycle is Close for a reader that will not be touched again, nor any of its cursors, so that its memory can serve another.
+func Recycle(r Reader) error {
+	err := r.Close()
+	if r, ok := r.(*reader); ok {
+		*r = reader{}
+		readers.Put(r)
+	}
+	return err
+}
+
 // layerScan is a scan of one layer, which stands on an entry.
 type layerScan interface {
 	Next() bool

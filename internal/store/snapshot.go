@@ -199,8 +199,13 @@ func (s *snapshot) another() *snapshot {
 	return other
 }
 
-func (s *snapshot) Reader() Reader { return &reader{snapshot: s, turn: s.engine.pager.Turn()} }
-func (s *snapshot) Retain()        { s.owners.Add(1) }
+func (s *snapshot) Reader() Reader {
+	r := readers.Get().(*reader)
+	r.snapshot, r.turn = s, s.engine.pager.Turn()
+	return r
+}
+
+func (s *snapshot) Retain() { s.owners.Add(1) }
 
 func (s *snapshot) isReleased() bool { return s.owners.Load() == 0 }
 

@@ -32,9 +32,10 @@ func (s *step) register() {
 	r.index.SetRange(v.owner, routes.Range, routes.Recheck...)
 	r.index.Add(v.owner, routes.Keys)
 	r.index.RemoveOwner(old) // only now, so that a tick which is being matched finds the one or the other
-	if len(routes.Recheck) == 0 {
+	if len(routes.Recheck) == 0 || s.tick.next.Load() == nil {
 		return
 	}
+	slices.Sort(routes.Recheck)
 	// The ticks end early only if the view has let go of them, and then the step's result is thrown away.
 	for t := s.tick.next.Load(); t != nil && s.fiber.Spend(sched.ReadPrice) && t.retain(); t = t.next.Load() {
 		s.recheck(t, templates)

@@ -111,8 +111,11 @@ func (s *step) recycle(r *Registry) {
 	clear(s.in.Final)
 	clear(s.in.Steps)
 	clear(s.hits)
+	if keys := s.out.Routes.Keys; cap(keys) > cap(s.in.KeyRoom) && cap(keys) <= largest {
+		s.in.KeyRoom = keys
+	}
 	*s = step{in: ivm.Input{Pause: s.in.Pause, Late: s.in.Late, Changes: s.in.Changes[:0], Final: s.in.Final[:0],
-		Steps: s.in.Steps[:0]}, repair: repair{hits: s.hits[:0], filter: s.filter}}
+		Steps: s.in.Steps[:0], KeyRoom: s.in.KeyRoom}, repair: repair{hits: s.hits[:0], filter: s.filter}}
 	if len(r.steps) < mostSpare && max(cap(s.in.Changes), cap(s.in.Final), cap(s.hits)) <= largest {
 		r.steps = append(r.steps, s)
 	}
@@ -138,7 +141,7 @@ func (s *step) Run(fiber *sched.Fiber) {
 		return
 	}
 	s.in.Snapshot = s.tick.Snapshot.Reader()
-	defer func() { s.damage = cmp.Or(s.damage, s.in.Snapshot.Close()) }()
+	defer func() { s.damage = cmp.Or(s.damage, store.Recycle(s.in.Snapshot)) }()
 	before := v.body
 	if s.first {
 		store.ReadFor(s.in.Snapshot, pager.Query, fiber)
@@ -190,7 +193,7 @@ func (v *View) SliceEnded() {
 func (s *step) Finish(err error) {
 	v, r := s.view, s.view.plan.registry
 	defer s.recycle(r)
-	if crash := (*sched.Panic)(nil); errors.As(err, &crash) && crash.Fault() {
+	if crash, ok := errors.AsType[*sched.Panic](err); ok && crash.Fault() {
 		s.damage = fmt.Errorf("%w: %w", store.ErrDamaged, crash)
 	}
 	r.damage = cmp.Or(r.damage, s.damage)

@@ -3,6 +3,7 @@ package access
 import (
 	"slices"
 
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
 
@@ -38,10 +39,7 @@ func (r *Reader) readDirectly(q *Request, s *scan, accept func(store.Stored) boo
 		q.Begins(false)
 	}
 	r.Spend(seekWork - count(!s.unique))
-	key := r.key[:0]
-	for i := range s.prefix {
-		key = s.index.Order[i].AppendKey(key, s.index.Table, s.prefix[i].Value(r.Args, q.Parent))
-	}
+	key := s.appendPrefix(r.key[:0], r.Args, q.Parent)
 	if r.key = append(key, pastAll); s.unique {
 		found, ok := r.Store.Get(s.index.Table, key)
 		if tally.Read++; ok {
@@ -60,4 +58,35 @@ func (r *Reader) readDirectly(q *Request, s *scan, accept func(store.Stored) boo
 		}
 	}
 	return outcome
+}
+
+// appendPrefix adds to a key the values of a direct scan's prefix.
+func (s *scan) appendPrefix(key []byte, args *row.Split, parent row.Row) []byte {
+	for i := range s.prefix {
+		key = s.index.Order[i].AppendKey(key, s.index.Table, s.prefix[i].Value(args, parent))
+	}
+	return key
+}
+
+// Expect says that a source is about to be read from its start for each of some parents, as store.Expect does.
+func (r *Reader) Expect(source *Source, parents []row.Row) {
+	if len(parents) < 2 {
+		return
+	}
+	s := r.scansOf(source.Covers[0]).direct
+	if s == nil {
+		return
+	}
+	var room [store.ExpectedAtOnce]store.Range
+	ranges, keys := room[:0], r.key[:0]
+	for _, parent := range parents {
+		if start := len(keys); len(parent) <= longRow && source.mayJoin(parent) {
+			keys = append(s.appendPrefix(keys, r.Args, parent), pastAll)
+			if ranges = append(ranges, store.Range{Low: keys[start : len(keys)-1]}); !s.unique {
+				ranges[len(ranges)-1].High = keys[start:]
+			}
+		}
+	}
+	r.key = keys
+	store.Expect(r.Store, s.index, ranges, s.reverse)
 }

@@ -23,6 +23,7 @@ type merger struct {
 	sieve  *store.Sieve
 	passed int
 
+	ranges []keyRange // of which each stream has a part
 	// Invariant: a stream that has not ended is either waiting or in the heap.
 	streams []stream
 	waiting []*stream // for their next batch of rows
@@ -70,7 +71,7 @@ var mostMerged = threshold.New("ranges to merge", 1024, 1, 2)
 // that has them in order. All other ranges share the last stream.
 func (m *merger) open(ranges []keyRange, repeats bool) {
 	m.close()
-	m.repeats, m.pastAfter = repeats, m.after == nil
+	m.ranges, m.repeats, m.pastAfter = ranges, repeats, m.after == nil
 	mayMerge := !mostMerged.ExceededBy(len(ranges))
 	isUnordered := func(r keyRange) int {
 		return count(r.found != nil || r.scan.along == nil && (r.scan.ordering() == 0 || !mayMerge))
@@ -115,7 +116,7 @@ func (m *merger) close() {
 			s.rows = nil
 		}
 	}
-	m.passed = 0
+	m.passed, m.ranges = 0, nil
 	m.streams, m.waiting, m.heap, m.taken, m.read = m.streams[:0], m.waiting[:0], m.heap[:0], false, 0
 }
 
@@ -297,12 +298,14 @@ func (m *merger) readOn(s *stream, until int) store.Stored {
 			s.cursor, r.found = r.found, nil
 		case r.scan.unique:
 			reader.Spend(seekWork)
+			m.expect(s)
 			found, ok := reader.Store.Get(m.source.Table, r.low)
 			if s.cursor, m.read = (spent{}), m.read+1; ok {
 				return found
 			}
 		default:
 			reader.Spend(seekWork - 1)
+			m.expect(s)
 			s.cursor = reader.Store.Scan(r.scan.index, r.low, r.high, r.scan.reverse)
 			if m.sieve != nil {
 				m.sieve.Sift(s.cursor)
@@ -310,6 +313,23 @@ func (m *merger) readOn(s *stream, until int) store.Stored {
 		}
 	}
 	return store.Stored{}
+}
+
+// expect tells the copy of a stream's next range, together with the ranges around it, which are likely to be read next.
+func (m *merger) expect(s *stream) {
+	next := &s.ranges[0]
+	if next.expected || len(m.ranges) == 1 {
+		return
+	}
+	var room [store.ExpectedAtOnce]store.Range
+	ranges, place := room[:0], cap(m.ranges)-cap(s.ranges)
+	around := m.ranges[place-place%len(room):]
+	for i := range around[:min(len(around), len(room))] {
+		if r := &around[i]; r.scan == next.scan && r.found == nil {
+			r.expected, ranges = true, append(ranges, store.Range{Low: r.low, High: r.high})
+		}
+	}
+	store.Expect(m.reader.Store, next.scan.index, ranges, next.scan.reverse)
 }
 
 // countPassed accounts for the entries that the sieve has passed over since the last call.

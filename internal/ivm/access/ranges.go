@@ -15,6 +15,7 @@ type keyRange struct {
 	scan      *scan
 	low, high []byte
 	found     store.Cursor // if set, the range is these candidates, which a search has found
+	expected  bool         // the copy has been told that it is about to be read
 }
 
 // rangeBuilder turns scans into ranges of keys, for the values of one lookup. It reads nothing.

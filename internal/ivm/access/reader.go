@@ -174,10 +174,8 @@ const (
 // Each offers the source's rows to accept, which reports whether the row counts towards Want, and may itself make
 // lookups. If the source has an order, each row comes once. Otherwise a row can come again.
 func (r *Reader) Each(q Request, accept func(store.Stored) bool) Outcome {
-	for _, j := range q.Source.Join {
-		if q.Parent.Cell(j.Parent) == nil {
-			return Exhausted
-		}
+	if !q.Source.mayJoin(q.Parent) {
+		return Exhausted
 	}
 	if d := r.drivers.answering(q.Source, q.Parent, r.Args); d != nil {
 		return d.each(r, q, accept)

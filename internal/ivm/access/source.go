@@ -100,3 +100,13 @@ func newSource(t *row.Table, terms []Term, where *query.Cond, order []row.Sort, 
 
 // checks reports whether a lookup runs a condition on the rows that it reads, or leaves that to its caller.
 func (s *Source) checks(c *query.Cond) bool { return c.Local() && !(s.guarded && c.Costly()) }
+
+// mayJoin reports whether a parent's join value has no NULL.
+func (s *Source) mayJoin(parent row.Row) bool {
+	for _, j := range s.Join {
+		if parent.Cell(j.Parent) == nil {
+			return false
+		}
+	}
+	return true
+}

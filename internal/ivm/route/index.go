@@ -67,12 +67,12 @@ func (x *Index[V]) Add(o Owner, keys []Key) {
 	}
 }
 
-// makeRoom clears out removed owners, and leaves a quarter free so that the cost of this is spread over many additions.
+// makeRoom clears out removed owners, and leaves a third free so that the cost of this is spread over many additions.
 func (x *Index[V]) makeRoom(b *bucket, s *stripe) {
 	delete(s.crowds, b)
 	live := slices.DeleteFunc(b.all(), func(r registration) bool { return !x.isLive(r.owner) })
 	b.length = uint32(len(live))
-	if want := len(live) + len(live)/4 + 4; cap(live) < want-len(live)/8 || cap(live) > 3*want {
+	if want := len(live) + len(live)/2 + 8; cap(live) < want-len(live)/4-2 || cap(live) > 3*want {
 		old := b.block.Swap(uint32(x.heap.Alloc(slab.SizeOf[registration](want))))
 		copy(b.all(), live)
 		x.heap.Free(slab.Block(old))

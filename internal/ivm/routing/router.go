@@ -15,7 +15,7 @@ type Routes struct {
 	Replace bool        // the view's earlier routes are no longer needed
 	Keys    []route.Key // to be added
 	Range   route.Range // of the root's rows that matter now
-	// Recheck has the keys, sorted, under which a later tick that has already been routed may have passed the view by.
+	// Recheck has the keys under which a later tick that has already been routed may have passed the view by.
 	Recheck []route.Key
 	// Templates has those of the Keys that the view may not have used before.
 	Templates TemplateSet
@@ -184,10 +184,7 @@ func (r *Router) Publish(bounds route.Range, fresh bool, watchWindows func()) {
 	if fresh {
 		state.firstKeys, state.windows = int32(len(state.Keys)), int32(len(r.windowKeys))
 	}
-	if len(added)+len(r.windowKeys) > 0 {
-		out.Keys = slices.Concat(added, r.windowKeys)
-		slices.Sort(out.Keys)
-	}
+	out.Keys = append(append(out.Keys, added...), r.windowKeys...)
 	out.Recheck, state.registered = out.Keys, state.registered+int32(len(out.Keys))
 
 	// A key of a further template may equal one that the view has. Later ticks may still have been matched without that template.
@@ -195,7 +192,6 @@ func (r *Router) Publish(bounds route.Range, fresh bool, watchWindows func()) {
 	state.templates |= out.Templates &^ templateBit(math.MaxInt)
 	if out.Range = bounds; !fresh && (further || out.Range.High > state.bounds.High) {
 		out.Recheck = slices.Concat(state.Keys, r.windowKeys)
-		slices.Sort(out.Recheck)
 	}
 	state.bounds, r.newKeys, r.windowKeys = out.Range, r.newKeys[:0], r.windowKeys[:0]
 

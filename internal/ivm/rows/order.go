@@ -25,7 +25,7 @@ func collide(a, b Row) bool {
 
 // SortBlindly puts members in the blind order, in linear time.
 func SortBlindly(members []Member) {
-	sortByKey(members, 32-radixBits)
+	sortByKey(members)
 	for start, end := 0, 1; start < len(members); start, end = end, end+1 {
 		for end < len(members) && collide(members[start].Row, members[end].Row) {
 			end++

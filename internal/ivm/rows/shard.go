@@ -25,7 +25,9 @@ type shard struct {
 	// Where the slots are and how many are homes, for those who only prefetch, and take no lock.
 	start atomic.Uintptr
 	width atomic.Int32
-	_     [8]byte // fills a cache line
+	// atEnd says that a row may have reached the last slot but one. Looking there would cost each insert a wait for memory.
+	atEnd bool
+	_     [4]byte // fills a cache line
 }
 
 // A shard is laid out with usualLoad, and again when it is outside the other two. They are percentages.
@@ -61,13 +63,14 @@ func (s *shard) seek(slots []Row, key Key) int {
 
 func (s *shard) insert(r Row) {
 	slots := s.slots()
-	if 100*int(s.count) >= mostLoad*int(s.homes) || slots[len(slots)-2].block != 0 {
+	if 100*int(s.count) >= mostLoad*int(s.homes) || s.atEnd && slots[len(slots)-2].block != 0 {
 		slots = s.layOut()
 	}
-	for i := s.seek(slots, r.Key); r.block != 0; i++ {
+	i := s.seek(slots, r.Key)
+	for ; r.block != 0; i++ {
 		r, slots[i] = slots[i], r
 	}
-	s.count++
+	s.count, s.atEnd = s.count+1, s.atEnd || i == len(slots)-1
 }
 
 // layOut moves the rows to a block of the right size, which has room for another.
@@ -88,7 +91,7 @@ func (s *shard) layOut() []Row {
 	slots := s.slots()
 	s.start.Store(uintptr(mapped.SpanOf(&slots[0], 2)))
 	s.width.Store(s.homes)
-	end = 0
+	end, s.atEnd = 0, false
 	for _, r := range old {
 		if r.block != 0 {
 			end = max(end, s.home(r.Key)) + 1

@@ -2,14 +2,16 @@ package rows
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // net sorts changes by key, adds up those of the very same Row, and leaves out those that cancel.
 func net(changes []Member) []Member {
-	sortByKey(changes, 32-radixBits)
+	sortByKey(changes)
 	out := changes[:0]
 	for _, c := range changes {
 		i := len(out) - 1
@@ -25,42 +27,59 @@ func net(changes []Member) []Member {
 	return slices.DeleteFunc(out, func(m Member) bool { return m.Count == 0 })
 }
 
-// sortByKey is a radix sort in place, from the bit at shift down. Keys are spread evenly, so it takes linear time.
-func sortByKey(members []Member, shift int) {
-	const piles = 1 << radixBits
-	switch {
-	case !fewToSort.ExceededBy(len(members)):
-		for i := 1; i < len(members); i++ {
-			for j := i; j > 0 && members[j-1].Key > members[j].Key; j-- {
-				members[j-1], members[j] = members[j], members[j-1]
-			}
+// sortByKey takes linear time, since keys are spread evenly. It deals the members into about as many piles, by their top bits,
+// and then has only a few neighbours to exchange.
+func sortByKey(members []Member) {
+	if fewToSort.ExceededBy(len(members)) {
+		d := dealers.Get().(*dealer)
+		const mostKept = 1 << 16
+		if d.deal(members); cap(d.hand) <= mostKept {
+			dealers.Put(d)
 		}
-		return
-	case shift < 0:
-		slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.Key, b.Key) })
-		return
 	}
-	var next, end [piles]int32
-	for _, m := range members {
-		end[m.Key>>shift%piles]++
-	}
-	for pile := 1; pile < piles; pile++ {
-		next[pile], end[pile] = end[pile-1], end[pile-1]+end[pile]
-	}
-	start := int32(0)
-	for pile := range piles {
-		for next[pile] < end[pile] {
-			home := members[next[pile]].Key >> shift % piles
-			members[next[pile]], members[next[home]] = members[next[home]], members[next[pile]]
-			next[home]++
+	for i := 1; i < len(members); i++ {
+		m, j := members[i], i
+		for ; j > 0 && members[j-1].Key > m.Key; j-- {
+			members[j] = members[j-1]
 		}
-		if end[pile]-start > 1 {
-			sortByKey(members[start:end[pile]], shift-radixBits)
-		}
-		start = end[pile]
+		members[j] = m
 	}
 }
 
-const radixBits = 6
+// dealer is the memory of one call of sortByKey.
+type dealer struct {
+	hand  []Member
+	piles []int32 // how many members each has, then where its next one goes, and at last where it ends
+}
 
-var fewToSort = threshold.New("members to sort", 24, 1, 3)
+var dealers = sync.Pool{New: func() any { return new(dealer) }}
+
+// deal leaves the members in order, except within piles of a few.
+func (d *dealer) deal(members []Member) {
+	width := bits.Len(uint(len(members)))
+	shift, piles := (32-width)%32, slices.Grow(d.piles[:0], 1<<width)[:1<<width]
+	d.hand, d.piles = append(d.hand[:0], members...), piles
+	clear(piles)
+	for _, m := range members {
+		piles[m.Key>>shift]++
+	}
+	var start, largest int32
+	for i, n := range piles {
+		piles[i], start, largest = start, start+n, max(largest, n)
+	}
+	for _, m := range d.hand {
+		next := &piles[m.Key>>shift]
+		members[*next], *next = m, *next+1
+	}
+	if start = 0; !fewToSort.ExceededBy(int(largest)) {
+		return
+	}
+	for _, end := range piles {
+		if pile := members[start:end]; fewToSort.ExceededBy(len(pile)) {
+			slices.SortFunc(pile, func(a, b Member) int { return cmp.Compare(a.Key, b.Key) })
+		}
+		start = end
+	}
+}
+
+var fewToSort = threshold.New("members to sort", 12, 1, 3)

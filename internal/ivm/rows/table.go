@@ -63,19 +63,13 @@ func (t *Table) CheckEmpty() {
 // Intern returns a stored row as one that stays valid after its reader has closed, with a reference for the caller.
 func (t *Table) Intern(of *row.Table, cells row.Row, version uint64) Row {
 	var room [64]byte
-	return t.intern(&content{of.ID, cells, of.AppendKey(room[:0], cells), version})
-}
-
-// Expect returns the memory that Intern will read first for a row, to be fetched with that of other rows.
-func (t *Table) Expect(of *row.Table, cells row.Row) mapped.Span {
-	var room [64]byte
-	class := t.Class(of.ID, of.AppendKey(room[:0], cells))
-	return t.shardOf(class).span(class)
+	key := of.AppendKey(room[:0], cells)
+	return t.intern(&content{of.ID, cells, key, version}, t.Class(of.ID, key))
 }
 
 // Tuple is Intern for a row that belongs to no table, and is known by the given key. Join values are kept in a Set this way.
 func (t *Table) Tuple(cells row.Row, key []byte) Row {
-	return t.intern(&content{cells: cells, key: key})
+	return t.intern(&content{cells: cells, key: key}, t.Class(0, key))
 }
 
 // IsAmong reports whether one of some rows has these key cells.
@@ -99,8 +93,7 @@ func (t *Table) Hasher() Hasher { return t.hasher }
 
 func (t *Table) shardOf(k Key) *shard { return &t.shards[k>>(32-shardBits)] }
 
-func (t *Table) intern(c *content) Row {
-	class := t.Class(c.table, c.key)
+func (t *Table) intern(c *content, class Key) Row {
 	s := t.shardOf(class)
 	s.Lock()
 	defer s.Unlock() // the cells may lie in a file that was cut short

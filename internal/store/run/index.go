@@ -122,9 +122,14 @@ func (x *Index) nodeOf(t *pager.Turn, key []byte) (at int) {
 	head := headOf(key)
 	for level := len(x.levels) - 1; level >= 0; level-- {
 		x.file.NeedNear(t, mapped.SpanOf(&x.levels[level][at], 2))
-		at = at*fanOut + max(countLess(&x.levels[level][at], head)-1, 0)
+		at = x.descend(level, at, head)
 	}
 	return at
+}
+
+// descend goes from a place in a level to one in the level below, or to a node.
+func (x *Index) descend(level, at int, head uint64) int {
+	return at*fanOut + max(countLess(&x.levels[level][at], head)-1, 0)
 }
 
 func (x *Index) nodeSpan(at int) mapped.Span {
