@@ -56,7 +56,7 @@ func (h *historyGuard) expectUnbroken() statement {
 
 func (h *historyGuard) expectLedgerAnd(check string) statement {
 	return statement{
-		sql: "SELECT levada.expect(CASE WHEN $1::bigint IN (0, " + seal.LedgerSQL + ") THEN 'ok' ELSE '" + verdictStale + "' END) " +
+		sql: "SELECT levada.expect_first(CASE WHEN $1::bigint IN (0, " + seal.LedgerSQL + ") THEN 'ok' ELSE '" + verdictStale + "' END) " +
 			"FROM " + check,
 		args: [][]byte{strconv.AppendUint(nil, uint64(h.ledger()), 10)},
 	}

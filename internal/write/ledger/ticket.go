@@ -204,7 +204,7 @@ func ClaimAll(tickets []Ticket) Statement {
 		list[0] = '{'
 		args[2+i] = append(list, '}')
 	}
-	return Statement{SQL: "SELECT levada.expect(" + advanceAllSQL + ")", Args: slices.Insert(args, len(args)-1, premise.text())}
+	return Statement{SQL: "SELECT levada.expect_first(" + advanceAllSQL + ")", Args: slices.Insert(args, len(args)-1, premise.text())}
 }
 
 // SamePlace reports whether two tickets are for the same history and ledger.
@@ -230,13 +230,13 @@ func Together(tickets []Ticket, sessions, guarded []string) string {
 
 // Claim opens the transaction of a write, and ends it if the id is not the client's next.
 func (t Ticket) Claim() Statement {
-	return Statement{SQL: "SELECT levada.expect(" + advanceSQL + ")", Args: t.arguments(nil)}
+	return Statement{SQL: "SELECT levada.expect_first(" + advanceSQL + ")", Args: t.arguments(nil)}
 }
 
 // Rehearse is Claim, but always ends the transaction.
 func (t Ticket) Rehearse() Statement {
 	verdict := "coalesce(nullif(" + advanceSQL + ", '" + VerdictOK + "'), '" + VerdictClaimable + "')"
-	return Statement{SQL: "SELECT levada.expect(" + verdict + ")", Args: t.arguments(nil)}
+	return Statement{SQL: "SELECT levada.expect_first(" + verdict + ")", Args: t.arguments(nil)}
 }
 
 // MaxRejectionRunes is how much of a rejection's message the ledger keeps.

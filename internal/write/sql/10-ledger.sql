@@ -171,6 +171,19 @@ BEGIN
   -- commit. Its lock goes only once it is visible. The first key spells "leva".
   unused := concat(levada.commit_durably(), pg_advisory_xact_lock(x'6c657661'::int, hashtext(who)));
 
+  -- Whoever looks for the row and asks whether it is forgotten does so in one statement. If that misses a collected row, it
+  -- then sees the horizon that went before its deletion.
+  IF id = 1 THEN
+    INSERT INTO levada.ledger (client, last, rejected, touched, owner)
+    SELECT who, upto, levada.next_list('[]', 0, NULL, runs, 0) || coalesce(rejection, '[]'), greatest(to_timestamp(issued), now()), whose
+    WHERE NOT levada.forgotten(issued, whose || levada.kind_of(who)) AND NOT EXISTS (SELECT FROM levada.ledger WHERE client = who)
+    ON CONFLICT DO NOTHING;
+    IF FOUND THEN
+      unused := CASE WHEN most_rows > 0 THEN levada.evict(whose, most_rows, who)::text END;
+      RETURN 'ok';
+    END IF;
+  END IF;
+
   UPDATE levada.ledger
   SET last = upto, touched = greatest(touched, now()),
       rejected = levada.next_list(rejected, settled, rejection, runs, last)
@@ -180,21 +193,8 @@ BEGIN
     RETURN 'ok';
   END IF;
 
-  -- One statement, so that whoever misses a collected row sees the horizon that went before its deletion.
   SELECT levada.forgotten(issued, whose || levada.kind_of(who)), (SELECT last FROM levada.ledger WHERE client = who)
   INTO expired, reached;
-  IF id = 1 AND reached IS NULL AND NOT expired THEN
-    INSERT INTO levada.ledger (client, last, rejected, touched, owner)
-    VALUES (who, upto, levada.next_list('[]', 0, NULL, runs, 0) || coalesce(rejection, '[]'), greatest(to_timestamp(issued), now()), whose)
-    ON CONFLICT DO NOTHING;
-    IF FOUND THEN
-      IF most_rows > 0 THEN
-        PERFORM levada.evict(whose, most_rows, who);
-      END IF;
-      RETURN 'ok';
-    END IF;
-    SELECT last INTO reached FROM levada.ledger WHERE client = who;
-  END IF;
 
   -- Under REPEATABLE READ the snapshot is older than the lock. Postgres fails this insert, as one to be tried again,
   -- if it meets a row that the snapshot does not show. Otherwise it is undone.

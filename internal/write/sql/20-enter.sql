@@ -8,6 +8,13 @@ BEGIN
   RAISE EXCEPTION USING ERRCODE = '{{verdict_state}}', MESSAGE = pg_catalog.textcat('levada: ', verdict);
 END $$;
 
+-- expect_first is expect for a statement that comes before the app's search path is set. Postgres plans a function's
+-- expressions again whenever it runs in another path, which for one function would be twice in each transaction.
+CREATE OR REPLACE FUNCTION levada.expect_first(verdict text) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN CASE WHEN verdict OPERATOR(pg_catalog.=) 'ok' THEN verdict ELSE levada.expect(verdict) END;
+END $$;
+
 -- path_of returns the search path that a role has in this database, without the schema levada, and without
 -- pg_catalog, which so comes first. The session's usual path
 -- comes first if it was set for Levada's own role, since the app may run as another role than its tables' owner.

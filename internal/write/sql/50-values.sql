@@ -64,12 +64,13 @@ END $$;
 -- before_row returns the triggers that may change a table's row as it is inserted, or else as it is updated.
 CREATE OR REPLACE FUNCTION levada.before_row(target regclass, inserts boolean)
 RETURNS TABLE (oid oid, tgrelid oid, tgparentid oid, tgenabled "char", language name, source text)
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  SELECT t.oid, tgrelid, tgparentid, tgenabled, lanname, prosrc
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+BEGIN -- in SQL, it would be planned at each call
+  RETURN QUERY SELECT t.oid, t.tgrelid, t.tgparentid, t.tgenabled, lanname, prosrc
   FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid JOIN pg_language l ON l.oid = prolang
-  WHERE tgtype & 3 = 3 AND tgtype & CASE WHEN inserts THEN 4 ELSE 16 END <> 0 AND tgenabled <> 'D'
-    AND tgrelid = ANY(ARRAY(SELECT relid::oid FROM pg_partition_tree(target)) || target::oid)
-$$;
+  WHERE tgtype & 3 = 3 AND tgtype & CASE WHEN inserts THEN 4 ELSE 16 END <> 0 AND t.tgenabled <> 'D'
+    AND t.tgrelid = ANY(ARRAY(SELECT relid::oid FROM pg_partition_tree(target)) || target::oid);
+END $$;
 
 CREATE OR REPLACE FUNCTION levada.has_before_row(target regclass, inserts boolean) RETURNS boolean LANGUAGE sql STABLE
 RETURN EXISTS (SELECT FROM levada.before_row(target, inserts));

@@ -31,8 +31,10 @@ func (o *operation) appendStatements(statements []Statement) []Statement {
 		steps = append(steps, (*changeBuilder).noteBeside)
 	}
 	switch {
-	case o.updatesAtOnce() && !o.apart():
+	case o.updatesAtOnce():
 		steps[0] = (*changeBuilder).updateAtOnce
+	case o.insertsAtOnce():
+		steps[0] = (*changeBuilder).insertAtOnce
 	case (o.verb == upsert || o.verb == remove) && slices.Contains(o.relies.Plain, o.table):
 		steps = append(steps, o.plainSteps()...)
 	case o.verb == insert:
@@ -69,6 +71,7 @@ func (o *operation) appendStatements(statements []Statement) []Statement {
 
 func (o *operation) statement(step func(*changeBuilder)) Statement {
 	b := &changeBuilder{checkBuilder: checkBuilder{rowBuilder: o.newRowBuilder()}}
+	b.checking = o.inert && !o.rulesReadTable()
 	spare := b.borrowText()
 	step(b)
 	first, rest, _ := bytes.Cut(b.text, []byte(" "))

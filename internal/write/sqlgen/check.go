@@ -115,7 +115,7 @@ func (b *checkBuilder) judgeFresh(unwanted *protocol.Error) {
 	case decidable:
 		b.add("CASE")
 		b.whenGranted(b.fresh, b.proposed(b.fresh, b.columns), b.okUnlessOverwritten)
-		b.leaveToTriggers(b.hasBeforeRow(true), freshUnchecked, onceMade)
+		b.leaveToTriggers(true, freshUnchecked, onceMade)
 		b.add(" ELSE 'forbidden' END")
 	case unwanted != nil:
 		b.add("'forbidden'")
@@ -177,7 +177,7 @@ func (b *checkBuilder) checkChange() {
 		b.add("CASE")
 		b.whenGranted(after, b.proposed(after, b.changed), func() { b.add(sqlOK) })
 		if b.changes() {
-			b.leaveToTriggers(b.hasBeforeRow(false), rowUnchecked, onceMade)
+			b.leaveToTriggers(false, rowUnchecked, onceMade)
 		}
 		b.add(" ELSE 'forbidden' END")
 	} else {

@@ -118,10 +118,13 @@ func (b *rowBuilder) namesRead(rule *query.Cond) string {
 	return b.arg(arrayText(&row.Type{Kind: row.Text}, names))
 }
 
-// leaveToTriggers adds the arm of a CASE for a row that fails its rule as proposed, if the test says that a trigger may
+// leaveToTriggers adds the arm of a CASE for a row that fails its rule as proposed, if a trigger may
 // mend that. The note is for checkSkipped.
-func (b *checkBuilder) leaveToTriggers(test, note string, verdict func()) {
-	b.add(" WHEN ", test, " THEN CASE WHEN ", noteRow(note), ne, "'' THEN ")
+func (b *checkBuilder) leaveToTriggers(inserts bool, note string, verdict func()) {
+	if b.inert {
+		return
+	}
+	b.add(" WHEN ", b.hasBeforeRow(inserts), " THEN CASE WHEN ", noteRow(note), ne, "'' THEN ")
 	verdict()
 	b.add(" END")
 }

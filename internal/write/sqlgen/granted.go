@@ -19,6 +19,9 @@ import (
 // again firmly: its operations lock all that an exists finds, and at the end only each not exists is judged. So does a
 // write that passes only by rows which it has written, since it may have made up for a revocation with them.
 //
+// For a rule that no revocation can get past, the locks are the same in either attempt, and the firm one judges nothing at the
+// end. So a hopeful attempt, in which none of the app's code runs, does without that too.
+//
 // A write that fails even so, and then passes its checks, has banned itself. In its third attempt only others' rows count.
 // The end of a write is in ending.go.
 
@@ -55,11 +58,15 @@ type grants struct {
 	Manner
 	relied  []reliance
 	pardons []string // the keys of the conditions that find pardons; see notExists
+	locked  bool     // it also relies on a rule that its locks alone keep true
 	revokes bool     // one of its operations may take away another write's right
 
 	ofBackend bool // the statements are for a Guard
 	locksBans bool // it has Guard.Locks, so no revocation can commit before it does
 }
+
+// hasLocks reports whether an earlier operation has locked rows that grant it.
+func (g *grants) hasLocks() bool { return g.locked || len(g.relied) > 0 }
 
 // noteName returns the name under which levada.rely keeps some rows.
 func (g *grants) noteName(name string) []byte {
@@ -91,13 +98,19 @@ func (b *sqlBuilder) whenGranted(rule *query.Cond, s subject, then func()) {
 		return
 	}
 	test := func() { b.briefly(func() { b.lockingCond(rule, s) }) }
-	if b.grants.Firm {
+	if b.grants.Hopeful && !escapesLocks(rule) {
+		b.grants.locked = true
+		test()
+	} else if b.grants.Firm {
 		test()
 	} else {
 		b.relyOn(rule, s, test)
 	}
 	b.add(" THEN ")
 	then()
+	if b.grants.Hopeful { // whose failures are all alike
+		return
+	}
 	b.add(" WHEN ") // another transaction has just changed what the snapshot shows, and another row may have come in its place
 	b.cond(rule, s)
 	b.add(" THEN '", VerdictRaced, "'")
@@ -133,7 +146,7 @@ func (b *checkBuilder) lockRowFirst() {
 		b.add(" FOR NO KEY UPDATE)")
 	}
 	b.add(" WHEN ")
-	if len(b.grants.relied) > 0 { // an earlier operation has locked such rows already
+	if b.grants.hasLocks() {
 		b.briefly(lock)
 	} else {
 		lock()
@@ -254,9 +267,7 @@ func (p *Policy) revokes(o *operation) bool {
 }
 
 func (p *Policy) changesLookup(o *operation) bool {
-	return slices.ContainsFunc(p.lookups.Columns[o.table.ID], func(column int) bool {
-		return slices.Contains(o.changed, column) || o.regenerates(column)
-	})
+	return slices.ContainsFunc(p.lookups.Columns[o.table.ID], o.alters)
 }
 
 // doubtsOwn reports whether a rule must hold at the end without the write's own rows.

@@ -85,27 +85,3 @@ func (p *Policy) NoteActive(failed Statement) {
 		p.active.Store(*failed.assumes, true)
 	}
 }
-
-// updatesAtOnce reports whether the operation is an update whose check fits in its WHERE.
-func (o *operation) updatesAtOnce() bool {
-	return o.inert && o.verb == update && o.changes() && len(o.fixed)+len(o.unsure) == 0 &&
-		!hasSubquery(o.stored.Before) && !hasSubquery(o.stored.After) && !needs(o.stored.After, o.regenerates)
-}
-
-// updateAtOnce touches no row that fails its rule, so a stranger meets no lock and no constraint.
-func (b *changeBuilder) updateAtOnce() {
-	b.add("WITH changed AS (UPDATE ", b.name, " AS r")
-	b.set()
-	b.whereKey()
-	b.add(" AND ")
-	b.cond(b.stored.Before, b.row)
-	if after := b.stored.After; after != b.stored.Before || needs(after, func(c int) bool { return slices.Contains(b.changed, c) }) {
-		b.add(" AND ")
-		b.cond(after, b.proposed(after, b.changed))
-	}
-	b.add(" RETURNING ")
-	b.verdict(b.stored.After, b.row, sqlOK)
-	b.add(" AS verdict")
-	b.weigh()
-	b.add(") SELECT levada.expect(coalesce((SELECT verdict FROM changed), ", sqlNotFound, "))")
-}

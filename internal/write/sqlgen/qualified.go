@@ -3,6 +3,7 @@ package sqlgen
 import (
 	"crypto/sha256"
 	"regexp"
+	"strconv"
 	"sync"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -67,6 +68,11 @@ func mustBeQualified(statements []Statement) {
 		}
 		if part := unqualified(s.SQL); part != "" {
 			panic("the search path would decide what " + part + " is in " + s.SQL)
+		}
+		for i := range s.Args { // Postgres would refuse it, which in a hopeful attempt would show only as a slower write
+			if !regexp.MustCompile(`\$` + strconv.Itoa(i+1) + `\b`).MatchString(s.SQL) {
+				panic("argument " + strconv.Itoa(i+1) + " is not used in " + s.SQL)
+			}
 		}
 		qualified.Store(hash, true)
 	}

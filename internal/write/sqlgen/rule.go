@@ -22,7 +22,7 @@ type sqlBuilder struct {
 	// These are for granted.go.
 	grants     *grants
 	op         int  // the operation's number
-	checking   bool // the statement is the operation's first check, and changes nothing
+	checking   bool // the statement changes no row that a rule reads: it is the first check, or its table is inert
 	locking    bool // the subqueries lock the rows that they find
 	othersOnly bool // the subqueries pass over the rows that this transaction has written
 	looksBack  bool // they make sure that such a row is not a frozen one; see grants.looksBack
