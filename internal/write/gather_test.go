@@ -103,7 +103,7 @@ func gathered(t *testing.T, clients int, apart, commit time.Duration) (transacti
 
 func TestASlowCommitGrowsTheGroupsAndNotThePool(t *testing.T) {
 	transactions, atOnce, longest := gathered(t, 1000, 7*time.Millisecond, 130*time.Millisecond)
-	if transactions > 150 || atOnce > 3 || longest > longestGathering {
+	if transactions > 75 || atOnce > 2 || longest > longestGathering {
 		t.Errorf("%d transactions, %d at once, and a wait of %v", transactions, atOnce, longest)
 	}
 }

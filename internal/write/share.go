@@ -19,7 +19,7 @@ import (
 const (
 	// A group that is not full begins so many times as long after the last as a transaction takes, up to longestGathering.
 	gatherFactor     = 4
-	longestGathering = 50 * time.Millisecond
+	longestGathering = 100 * time.Millisecond
 
 	mostSharers     = 32
 	mostSharedBytes = 4 << 10 // of one batch, by size
