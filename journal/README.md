@@ -1047,3 +1047,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3640](3640-eight-machines-and-five.md) Eight machines and five, at f8299e67
 - [3641](3641-the-mended-overload-at-full-size.md) The mended overload at full size
 - [3560](3560-a-cheaper-open.md) A cheaper open
+- [3620](3620-fewer-statements-for-a-write.md) Fewer statements for a write
