@@ -151,6 +151,8 @@ func TestARenewedCertificateNeedsNoRestart(t *testing.T) {
 		if err := errors.Join(os.WriteFile(file, text, 0o600), os.Chtimes(file, time.Time{}, time.Unix(at, 0))); err != nil {
 			t.Fatal(err)
 		}
+		// After many handshakes, such as the probes of the node's start, the next look at the files is due within 200 ms.
+		time.Sleep(time.Second)
 	}
 	first, _ := os.ReadFile(file)
 	second, _ := os.ReadFile(certificate(t)[1])
