@@ -1037,13 +1037,13 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3400](3400-a-transport-is-judged-by-its-messages.md) A transport is judged by its messages
 - [3420](3420-a-record-against-every-promise.md) A record against every promise
 - [3500](3500-moves-in-turn-waits-at-once.md) Fences move in turn, and wait at once
+- [3520](3520-a-delay-ends-with-a-tick.md) A delay ends with a tick
+- [3521](3521-the-links-pace-on-trial.md) The link's pace on trial
 - [3540](3540-a-shared-view-is-compared-once.md) A shared view is compared once
 - [3580](3580-collecting-less-often.md) Collecting less often
 - [3581](3581-what-a-connection-costs.md) What a connection costs, busy and idle
 - [3582](3582-drops-without-a-fault.md) Drops without a fault
-- [3520](3520-a-delay-ends-with-a-tick.md) A delay ends with a tick
 - [3600](3600-when-a-version-vouches-for-nothing.md) When a version vouches for nothing
-- [3521](3521-the-links-pace-on-trial.md) The link's pace on trial
 - [3640](3640-eight-machines-and-five.md) Eight machines and five, at f8299e67
 - [3641](3641-the-mended-overload-at-full-size.md) The mended overload at full size
 - [3560](3560-a-cheaper-open.md) A cheaper open

@@ -142,7 +142,8 @@ func TestTheWaitForATickCountsAsPartOfTheDelay(t *testing.T) {
 
 func TestChangesThatWaitedBehindALargeCommitAreNotDelayedOnceALaterTickHasCome(t *testing.T) {
 	const stalled, next = time.Second, time.Second + 25*time.Millisecond
-	p := New(DefaultBudget, Load{Cores: 1, Covered: 300 * time.Millisecond}, 20_000).Following(Pacer{}, stalled, longestGap)
+	p := New(DefaultBudget, Load{Cores: 1, Covered: 300 * time.Millisecond}, 20_000)
+	p = p.Following(Pacer{}, stalled, longestGap)
 	p = New(DefaultBudget, Load{Cores: 1}, 20_000).Following(p, next, longestGap)
 	if p.Unhurried(stalled) != stalled || p.Unhurried(next) != next+DefaultBudget {
 		t.Errorf("the two ticks' changes are due at %v and %v", p.Unhurried(stalled), p.Unhurried(next))

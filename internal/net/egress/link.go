@@ -14,8 +14,8 @@ const (
 
 	// The link is backed up while the latest lateProbes that should have been acknowledged are all late: by
 	// queueTarget, or at a high rate by the time of queuedWrites, since a link's queue is so many packets long.
-	// A queue delays all probes, and the jitter of clients' networks only some. So the more probes, the shorter the queue
-	// that can be told from jitter.
+	// A queue delays all probes, and the jitter of clients' networks only some. So the more probes, the shorter the
+	// queue that can be told from jitter.
 	queueTarget  = 12 * time.Millisecond
 	queuedWrites = 250
 	lateProbes   = 8

@@ -146,7 +146,8 @@ func TestBurstsLeaveAtTheLinksSpeedAndLoseLittle(t *testing.T) {
 		}
 		room := float64(w.perSecond) - float64(c.nodes*steady)/tick.Seconds()
 		share := float64(bursts*burst*c.nodes) / room / took.Seconds()
-		if far := c.longestTrip > 50*time.Millisecond; share < 0.9 || w.lost > 0 && !far || w.lost > bursts*burst*c.nodes/50 {
+		far := c.longestTrip > 50*time.Millisecond
+		if share < 0.9 || w.lost > 0 && !far || w.lost > bursts*burst*c.nodes/50 {
 			t.Errorf("%s used the link to %.2f, and lost %d packets", name, share, w.lost)
 		}
 	}
