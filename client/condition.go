@@ -129,7 +129,7 @@ func (c *Client) widened(conditions []protocol.Op, key protocol.Op, o Op, stale 
 
 // isCopy reports whether the seen row has only its values to tell which writes it showed.
 func (c *Client) isCopy(o Op, answers []core.Answer) bool {
-	if o.seen == nil || o.seen.row != nil || o.seen.Pending != (Span{}) {
+	if o.seen == nil || o.seen.row != nil || o.seen.Pending != (Span{}) && c.core.KnowsSpan(o.seen.Pending) {
 		return false
 	}
 	_, isHanded := c.pendingIn(o, answers)

@@ -136,6 +136,22 @@ func TestADraftWhoseVersionCameBeneathARejectedEditReplacesNothing(t *testing.T)
 	want("body", "more", `{"id": "1", "version": 13}`, "saved")
 }
 
+func TestARowsPendingWritesOfAnEarlierRunStillCount(t *testing.T) {
+	w, _ := startConditionCases(t)
+	w.exec("INSERT INTO plain VALUES (1, '')")
+	e := w.storingEditor(1, "plain")
+	e.Pause()
+	first := e.write(addWord(e.shown(), "mine"))
+	seen, edit := copyOf(literalsOf(e.shown(), "body", "status", "version")), addWord(e.shown(), "more")
+	seen.Pending = e.shown().Pending()
+	w.exec("UPDATE plain SET body = 'theirs', version = 2")
+	e.Resume()
+	outcome := w.outcomeOf(first)
+	if e = w.restarted(e); outcome != "changed" || w.outcomeOf(e.write(edit.RawSeen(seen))) != "changed" {
+		t.Errorf("the first edit is %s, and Postgres has %q", outcome, w.value("SELECT body FROM plain"))
+	}
+}
+
 // formAtRandom returns a text that an app has, its version, and the form that has them: a row from the app's own API, a
 // copy of the shown row, its key and version alone, or a draft.
 func (w *world) formAtRandom(r *rand.Rand, e editor) (body string, version int64, _ func(edited string) form) {

@@ -34,6 +34,8 @@ A write whose own trigger lifts a ban that has committed meanwhile still passes 
 
 Both need a lock on the table as their last resort, which is what broke the earlier fix. The bug is listed again, with its test.
 
+A third needs no lock, and is not built either: a row trigger on each table of bans could keep the rows that a write deletes or updates, for its last look. That puts a trigger on every write of the app's own to those tables, and into their dumps. It sees no `TRUNCATE`. And the look would have to tell a ban that committed meanwhile from one that the write made itself, under rules that join such tables.
+
 A user who may delete a row and insert it again can reset its columns, and no rule guards the rows that triggers and cascades change. Both are what the rules say, and stay limits.
 
 ## The test of the kind

@@ -68,6 +68,7 @@ type editLog struct {
 
 	lostFailure uint64 // the ref of the last write that has failed, and left the log
 	lost        uint64 // likewise, with any outcome
+	begun       uint64 // the ref of the last write that an earlier run has settled
 }
 
 func (ws *writes) nextName() string { return fmt.Sprintf("%s.%d", ws.launch, ws.lastRef+1) }
@@ -262,6 +263,9 @@ func (ws *writes) spellings(op protocol.Op) []protocol.Op {
 	}
 	return []protocol.Op{now}
 }
+
+// KnowsSpan reports whether none of a span's writes was settled by an earlier run.
+func (c *Core) KnowsSpan(shown Span) bool { return shown.After >= c.writes.log.begun }
 
 // Beneath returns the names of the writes to an operation's row that were pending at some moment.
 func (c *Core) Beneath(op protocol.Op, shown Span) ([]string, error) {

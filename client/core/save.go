@@ -178,7 +178,7 @@ func restore(config Config, now time.Time, s saved, rows func() (*replica.Replic
 	for _, id := range s.MadeIDs {
 		c.writes.remember(id)
 	}
-	c.writes.log.marks.all = s.Marks
+	c.writes.log.marks.all, c.writes.log.begun = s.Marks, c.writes.span().After
 	for _, k := range s.Kept {
 		c.writes.kept.add(k)
 	}

@@ -6,7 +6,8 @@
 
 **Cause.** Such a transaction ends with `RESET ALL`, since Postgres cannot list custom settings, and a tenant that is set inside it must not outlast it. Only the settings whose names are known are made again.
 
-**Fix.** None yet. Two were weighed, and neither was built. Resetting by names alone would let a setting with a computed name outlast its transaction, which is a leak. Ending the server's connection after each such mutator is exact, but costs a login for each write of the most common pattern behind a pooler.
+**Fix.** None yet. Two were weighed, and neither was built. Resetting by names alone would let a setting with a computed name outlast its transaction, which is a leak. Ending the server's connection after each such mutator is exact, but costs a login for each write of the most common pattern behind a pooler. It is not even enough: the rest of that mutator still reads `''`, and nothing says whether a connection has such a setting at all.
+Nor can `RESET ALL` be confined without names. Only a rollback undoes it, and that takes the transaction's writes too.
 
 **Tests.** `packages/server/test/app4.known.ts`, which is expected to fail.
 

@@ -82,6 +82,8 @@ export interface Shows {
   lastShown?: readonly Showing[];
   /** The latest others, of a mutator, whose guess follows the rows, and of a write that was ahead of its row. */
   shownBetween?: (readonly Showing[])[];
+  /** One of those has had `ahead`. */
+  wasAhead?: boolean;
 }
 
 /** Of one mutator. */
@@ -117,6 +119,7 @@ export function noteLaid(replica: Replica, mark: number, body: Body, write: Show
     const more = nameless[0] && before && row ? aheadOf(table, nameless, before, row) : [];
     const ahead = more[0] ? [...new Set([...(prior?.ahead ?? []), ...more])] : prior?.ahead;
     const list = { name, rest, prior, round: replica.round, confirmed, lowest, ahead };
+    if (ahead) write.wasAhead = true;
     table.pending.set(id, list);
     if (row) beneathRow.set(row, list);
     shown.push({ table, id, row, confirmed, before, ahead, lowest });

@@ -102,7 +102,8 @@ export function suspects(of: Copied, failed: Iterable<Laid>, pending: readonly G
 export function behind(of: Copied, settled: Iterable<Laid>, pending: readonly Guessable[]): Showing | undefined {
   const isSource = ({ table, row, ahead }: Showing) =>
     ahead?.some((column) => of.columns.includes(column)) && agree(of.copy, of.spell(table, row), of.columns);
-  const writes = [...settled, ...pending.map((write) => laidOf(write))].filter(({ failed }) => !failed);
+  const saved = [...settled].filter(({ failed, showings }) => !failed && showings.some(({ ahead }) => ahead));
+  const writes = [...saved, ...pending.filter(({ wasAhead }) => wasAhead).map((write) => laidOf(write))];
   return [...ofTheRow(of, writes)].flatMap(([, showings]) => showings).find(isSource);
 }
 

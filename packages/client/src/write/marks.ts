@@ -163,6 +163,7 @@ export class DeviceMarks {
       const rows = byRow((write.body.ops && write.lastShown) ?? []); // a mutator may have done otherwise than it guessed
       this.forget(nameOf(write.body)!, new Map([...rows].map(([row, [showing]]) => [row, leftBy(showing!)])));
     }
+    if (!write.wasAhead) return;
     for (const [row, ofRow] of byRow(showingsOf(write).filter(({ ahead }) => ahead))) {
       const values = ofRow.flatMap(({ table, row, ahead }) => ahead!.map((c) => markOf(c, cellsOf(table, row).get(c))));
       this.#add([NEVER_SAVED, row, union(values), [], []]);
