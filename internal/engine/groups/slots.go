@@ -42,7 +42,6 @@ func (ss *slots) prefetch() {
 	mapped.PrefetchSlice(ss.ids)
 	mapped.PrefetchSlice(ss.sent)
 	mapped.PrefetchSlice(ss.tables)
-	mapped.PrefetchSlice(ss.sketches)
 }
 
 func (ss *slots) set(i int, view views.ID, of owner) {

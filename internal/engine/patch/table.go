@@ -27,8 +27,8 @@ func (c *change) row() rows.Row {
 
 func prefetch(changes []change) {
 	for i := range changes {
-		if changes[i].row().PrefetchWhole(); !changes[i].isOneSided() {
-			changes[i].old.PrefetchWhole()
+		if changes[i].row().Prefetch(); !changes[i].isOneSided() {
+			changes[i].old.Prefetch()
 		}
 	}
 }

@@ -14,9 +14,6 @@ const FetchedAtOnce = 64
 // Prefetch starts to fetch a row's memory, which is all of a short row. It does no harm to the zero Row.
 func (r Row) Prefetch() { r.block.Prefetch(2) }
 
-// PrefetchWhole is Prefetch for a reader of the row's key or sum, which follow its cells.
-func (r Row) PrefetchWhole() { prefetchWhole(r.block) }
-
 // Prefetch starts to fetch a set's memory, which is all of a set of one page. It does no harm to the zero Set.
 func (s Set) Prefetch() { prefetchWhole(s.block) }
 
