@@ -24,8 +24,20 @@ So a patch costs what it touches in *different pages, one after another*. Lines 
 
 A group is charged the same, and pauses at the same points, whatever was remembered. A price must not tell what other users have, and a simulation must repeat.
 
+**Fewer workers.** One more worker was woken for each 0.3 ms of waiting tasks. While ticks are 25 ms apart, that is now for each 5 ms. We switched rules every 200 ms within one run, about 70 times each:
+0.699 cores before and 0.667 after, each ± 0.009, and spinning at the lock fell from 0.4 to 0.2% of a core. Two stricter rules took 0.68, so the gain is nearer 3% than 5.
+A socket's fields for a patch also come first now, and all sockets share one copy of the line's name. That took 0.5% of the samples.
+
+**All of it.** Two nodes of 6,000 clients in one cluster shared five cores with Postgres and the load, one with these changes and one without. In three spans of 13 s, the first took 0.915, 0.941 and 0.934 of the other's time.
+On Quaydesk, where patches are a small part, it took 0.969, 0.986 and 0.994. `BenchmarkDelivery`'s hot row went from 1.7 µs a patch under the lock and 0.7 outside it, to 1.2 and 0.4.
+
+**What is left.** Go's monitor thread wakes 850 times a second, and takes 2 to 5% of a node. No Go profile shows it. It can be slowed only with the timer slack of every thread, which would delay the link's pacing, and the freeing of a core that is stuck in a system call.
+
 **Wrong guesses.**
 
 - We expected half of the comparing to go. Most of it is for first loads and closed queries, which have four fifths of the compared rows in under 1% of the patches, and share nothing.
 - We first put repairs in the lanes too. Two tests of fairness then failed, because the heap had served equal due times last in, first out, and their bystander is the last to connect. Repairs stay in the heap.
   So those tests show less than their names say: `TestAChangeThatMissesAClientsViewsDoesNotStallIt`, for a bulk update, and `TestAClientThatALargeChangeBarelyReachesDoesNotWaitForThoseThatItOverwhelms`.
+- Fetching all of each row ahead, and not its first two lines, gained nothing. Nor did fetching a group's sketches while it waits.
+- On Roarstand, which is one long burst, workers spin for 2% of a core. Waking none for patches left that as it was, and so did waking none beside a slice that may be long. Both together saved about 2% of the cores.
+  But then one slice that does not pause would hold up every patch, so we kept neither.
