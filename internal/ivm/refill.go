@@ -39,8 +39,7 @@ func (s *stage) refill(w *settling) {
 			passing, s.rows, s.bytes = passing+1, s.rows+1, s.bytes+size
 			s.checkBudget(s.rows, s.bytes)
 		} else if unordered && len(s.read)-w.from >= sortAt {
-			s.keepRead()
-			kept, _, _ := s.sortRead(s.read[w.from:])
+			kept := s.checkRead(s.read[w.from:])
 			s.read, sortAt = s.read[:w.from+len(kept)], len(kept)+len(kept)/2+64
 		}
 		return v.passes
@@ -83,6 +82,29 @@ func (s *stage) keepRead() {
 	if last := s.read[len(s.read)-s.unkept.Len():]; len(last) > 0 {
 		s.env.Rows.InternAll(&s.unkept, func(i int, r rows.Row) { last[i].row = s.retained.take(r) })
 	}
+}
+
+// checkRead checks the budget partway through a window that has no order. It returns the candidates, without their repeats if
+// those are many. Rows are told apart by their keys, which costs a small part of sorting them.
+func (s *stage) checkRead(read []candidate) (kept []candidate) {
+	s.keepRead()
+	all := make([]rows.Member, len(read))
+	for i, c := range read {
+		all[i] = rows.Member{Row: c.row, Count: int32(i)}
+	}
+	rows.SortBlindly(all)
+	all = slices.CompactFunc(all, func(a, b rows.Member) bool { return a.SameKey(b.Row) })
+	count, bytes := s.rows, s.bytes
+	for _, m := range all {
+		if read[m.Count].passes {
+			count, bytes = count+1, bytes+len(m.Cells())
+		}
+	}
+	if s.checkBudget(count, bytes); len(all) < len(read)/4*3 {
+		read, _, _ = s.sortRead(read)
+	}
+	s.Spend(len(read) / 16)
+	return read
 }
 
 // sortRead puts a window's candidates in order, each once. It checks the budget, and returns how many rows and bytes the

@@ -15,7 +15,13 @@ func (x *Index) Count(t *pager.Turn, low, high []byte, hash filter.Hash, tick ui
 	if !x.mayHave(t, low, high, hash) {
 		return 0
 	}
-	from, to := x.rank(t, low), x.rank(t, high)
+	var l leaf
+	from := x.rank(t, &l, low)
+	within, _ := l.search(high) // a short range mostly ends in the leaf that has just been read
+	to := from - from%leafEntries + within
+	if within == l.entries || from%leafEntries == 0 {
+		to = x.rank(t, &l, high)
+	}
 	if from >= to {
 		return 0
 	}
@@ -36,11 +42,10 @@ func (x *Index) Count(t *pager.Turn, low, high []byte, hash filter.Hash, tick ui
 	return to - from - dead
 }
 
-// rank returns how many entries, dead or not, come before a key.
-func (x *Index) rank(t *pager.Turn, key []byte) int {
-	var l leaf
+// rank returns how many entries, dead or not, come before a key. It reads the key's leaf.
+func (x *Index) rank(t *pager.Turn, l *leaf, key []byte) int {
 	number := x.locate(t, key)
-	i, _ := x.seek(t, &l, number, key)
+	i, _ := x.seek(t, l, number, key)
 	return number*leafEntries + i
 }
 
