@@ -123,7 +123,8 @@ func (m *Maker) Resume(p *protocol.Patch, replica resume.Replica, schema *row.Sc
 	m.changes.sort()
 	p.Digest = 0
 	for c := range m.changes.fetched() {
-		if p.Digest += c.new.Sum(); !replica.Has(schema.SentTable(c.new.Table()), c.new.Cells(), c.new.Version()) {
+		sum := c.new.Sum()
+		if p.Digest += sum; !replica.Has(schema.SentTable(c.new.Table()), c.new.Cells(), c.new.Version(), sum) {
 			m.put(p, c.new)
 		}
 		m.count(1, 0)

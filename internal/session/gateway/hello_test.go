@@ -83,7 +83,7 @@ func (g *joined) expectContent(t *testing.T, letters string) {
 	t.Helper()
 	var got []byte
 	for letter := byte('a'); letter <= 'z'; letter++ {
-		if g.Replica.Has(&row.Table{Name: "note"}, row.Row{letter}, 2*testVersion) {
+		if g.Replica.Has(&row.Table{Name: "note"}, row.Row{letter}, 2*testVersion, 0) {
 			got = append(got, letter)
 		}
 	}
@@ -193,7 +193,7 @@ func TestThePatchForABriefContentIsSentOnlyOnceItIsVerified(t *testing.T) {
 			hello := helloOf(1)
 			hello.Content = protocol.NewContent(fingerprints, true)
 			p, g := r.connect(hello)
-			g.Replica.Has(table, row.Row{7}, 0)
+			g.Replica.Has(table, row.Row{7}, 0, protocol.Hash(table.ID, row.Row{7}))
 			g.Socket.SendPatch([]byte("first"), false)
 			if !expect[*protocol.Verify](p).Holds(fingerprints) || !g.Socket.Busy() {
 				t.Fatal("the rows are not the client's, or a second patch could pass the first")

@@ -149,7 +149,7 @@ func BenchmarkResume(b *testing.B) {
 		keys := resume.Amend(stored.Keys, held.Gained, held.Lost)
 		replica := keys.AtWithDigest(1, keys.Digest())
 		for i := range rows {
-			replica.Has(tables[i], rows[i], 1)
+			replica.Has(tables[i], rows[i], 1, 1)
 		}
 		if moved := replica.Finish(new(protocol.Patch)); moved != 2*len(rows)/5 || replica.Verify() == nil {
 			b.Fatalf("%d keys moved", moved)

@@ -26,8 +26,8 @@ type Replica interface {
 	// Forget says that the patch is under a new schema, for which the client empties all tables but those kept.
 	Forget(kept func(table uint32) bool)
 	// Has reports whether the replica has the row exactly as it is now. If not, the patch must put it. The row last
-	// changed at the version changed, or before it.
-	Has(t *row.Table, r row.Row, changed uint64) bool
+	// changed at the version changed, or before it, and sum is its term in a digest.
+	Has(t *row.Table, r row.Row, changed uint64, sum uint32) bool
 	// Shows reports whether the replica is known to have some version of the row. It changes nothing, and may precede the rest.
 	Shows(t *row.Table, r row.Row) bool
 	// Finish makes the patch remove every other row from the replica. It returns how many keys the patch adds to the
@@ -57,7 +57,7 @@ func (h *byKeys) Forget(kept func(table uint32) bool) {
 	}
 }
 
-func (h *byKeys) Has(t *row.Table, r row.Row, changed uint64) bool {
+func (h *byKeys) Has(t *row.Table, r row.Row, changed uint64, _ uint32) bool {
 	if h.key == nil {
 		h.keys.prefetch()
 	}
@@ -121,11 +121,11 @@ type byDigest struct {
 	sum      uint32 // the digest of the rows that are kept, as the node has them
 }
 
-func (h *byDigest) Has(t *row.Table, r row.Row, changed uint64) bool {
-	has := h.byKeys.Has(t, r, changed)
+func (h *byDigest) Has(t *row.Table, r row.Row, changed uint64, sum uint32) bool {
+	has := h.byKeys.Has(t, r, changed, sum)
 	if has {
 		h.keepsAny = true
-		h.sum += protocol.Hash(t.ID, r)
+		h.sum += sum
 	}
 	return has
 }
@@ -170,7 +170,7 @@ func (h *Content) Verify() *protocol.Verify {
 func (h *Content) Forget(func(table uint32) bool) {}
 
 // Has implements Replica.
-func (h *Content) Has(t *row.Table, r row.Row, _ uint64) bool {
+func (h *Content) Has(t *row.Table, r row.Row, _ uint64, _ uint32) bool {
 	h.needed++
 	fingerprint := h.index.Salt.Fingerprint(t.Name, r)
 	place, found := h.index.Find(fingerprint)

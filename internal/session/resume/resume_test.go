@@ -63,7 +63,7 @@ func TestAResumeByKeysAgreesWithAMap(t *testing.T) {
 			}
 			changed, r := uint64(version+random.IntN(3)-1), row.Row(n.key).Append([]byte("more"))
 			want := has[n] && changed <= version
-			if got := replica.Has(&row.Table{ID: n.table, Key: []int{0}}, r, changed); got != want {
+			if got := replica.Has(&row.Table{ID: n.table, Key: []int{0}}, r, changed, protocol.Hash(n.table, r)); got != want {
 				t.Fatalf("seed %d: it has %v: %v", seed, n, got)
 			} else if want {
 				wantKept.Set(slices.Index(inOrder, n))
