@@ -32,10 +32,20 @@ Copying a row had been a chain of four waits: the shard, the row's slot, the row
 A batch waits once for the slots and once for the rows, and the shard remembers the last.
 A batch of windows ends early once it has 32 rows. Otherwise 16 windows, each within the budget, would be read before their sum was checked.
 
-A resume's table of keys has left the cache by the time that its views are open. Fetching it in one sweep took that lookup from 5% of a resume to about 2%.
+A resume's table of keys has left the cache by the time that its views are open. Fetching it in one sweep took that lookup from 5.3% of a resume to 2.9%.
+
+Two further changes were timed against the build that had all those, with two processes of each:
+
+| | | |
+|---|---|--:|
+| When a view had been hydrated, its group read the views of all its queries, to see whether any had failed. It now reads those of the unready queries only. | a pane of Tallyboard | 0.97 |
+| A list without an order was sorted again and again, only to count its rows for the budget. They are now counted by their keys. A gate that gives up, such as the channels of a busy user, is mostly never sorted. | a first load of Parleyhall | 0.93 |
+
+With them came three small savings, which were together under 1% of a resume: a row's hash is computed once, a short range is counted in one leaf, and a few dropped queries need no map.
 
 ## What failed
 
 | | |
 |---|---|
 | Finding a block's address by arithmetic, and not in a table of slabs | The profile gave that table 1.3% of a node, and a first trial showed 3% off navigation. But there the turns went back and forth, so the builds at the ends had two in a row, on a warm cache. In a random order it was 1.00 to 1.05. |
+| Fetching exactly the lines that a row has, up to eight, in place of two | 1.00, on Tallyboard and on Grantham. |

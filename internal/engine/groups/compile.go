@@ -126,7 +126,7 @@ func (step *compileStep) Finish(err error) {
 			c.apply()
 		}
 	}
-	g.StateChanged()
+	g.Hydrated() // the views that it has found may be
 }
 
 func (c *compilation) apply() {

@@ -28,6 +28,7 @@ type Group struct {
 	state groupState
 	// unreviewed says that something has happened which may move a subscription to another state.
 	unreviewed bool
+	upset      bool          // that may be one that is ready
 	namedZone  bool          // one of its queries has had a time zone
 	lags       bool          // its lag was last published as more than 0
 	lag        *atomic.Int64 // as in an Arrival
@@ -268,6 +269,13 @@ func (g *Group) Meeting() (tick *int64, awaited bool) {
 
 // StateChanged implements views.Subscriber.
 func (g *Group) StateChanged() {
+	g.upset = true
+	g.Hydrated()
+}
+
+// Hydrated implements views.Subscriber. It concerns only the subscriptions that are not ready, so the views of the others
+// need not be read.
+func (g *Group) Hydrated() {
 	g.unreviewed = true
 	if g.state != rehearsing && g.retainsMuch() {
 		g.enqueue(sched.Upkeep) // its audit must not wait behind all the hydrations that it has asked for
@@ -360,10 +368,13 @@ func (g *Group) compilesFirst() bool {
 
 // review moves each subscription as far as the state of its views allows.
 func (g *Group) review() {
-	g.unreviewed = false
+	upset := g.upset
+	g.unreviewed, g.upset = false, false
 	g.reviewSession()
 	g.charge(g.bindingClass(), time.Duration(len(g.queries.all))*sched.CheckPrice)
 	for i := len(g.queries.all) - 1; i >= 0; i-- { // backwards, since one may end
-		g.queries.all[i].review()
+		if s := g.queries.all[i]; s.state != ready || upset || g.upset {
+			s.review()
+		}
 	}
 }

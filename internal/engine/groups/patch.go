@@ -32,21 +32,35 @@ type replica struct {
 // news is what the next patch has to say besides rows.
 type news struct {
 	endings []protocol.QueryState // queries that were refused or dropped
-	places  map[uint32]int        // of the endings, by id; one hello can have thousands refused
+	places  map[uint32]int        // of the endings by id, if they are many; one hello can have thousands refused
 	ledger  []ledgerEntry         // the oldest first
 	claims  bool
 	expired bool // one of the endings is that of a grace period
 }
 
 func (n *news) addEnding(state protocol.QueryState) {
-	if place, ok := n.places[state.ID]; ok {
+	const fewEndings = 32
+	if place, ok := n.placeOf(state.ID); ok {
 		n.endings[place] = state
 		return
 	}
-	if n.places == nil {
+	if n.endings = append(n.endings, state); len(n.endings) <= fewEndings {
+		return
+	} else if n.places == nil {
 		n.places = map[uint32]int{}
 	}
-	n.places[state.ID], n.endings = len(n.endings), append(n.endings, state)
+	for place := len(n.places); place < len(n.endings); place++ {
+		n.places[n.endings[place].ID] = place
+	}
+}
+
+func (n *news) placeOf(id uint32) (place int, ok bool) {
+	if n.places != nil {
+		place, ok = n.places[id]
+		return place, ok
+	}
+	place = slices.IndexFunc(n.endings, func(s protocol.QueryState) bool { return s.ID == id })
+	return place, place >= 0
 }
 
 // takeLedger returns the client's row of the ledger as of a tick, or nil if the client knows that.
@@ -61,7 +75,7 @@ func (n *news) takeLedger(tick int64) (latest row.Row) {
 }
 
 func (n *news) hasEnding(id uint32) bool {
-	_, ok := n.places[id]
+	_, ok := n.placeOf(id)
 	return ok
 }
 

@@ -142,6 +142,9 @@ func (g *Gate) RowsChanged(_ views.ID, news views.News, _ time.Duration) {
 // StateChanged implements views.Subscriber.
 func (g *Gate) StateChanged() { g.enqueue(sched.Upkeep) }
 
+// Hydrated implements views.Subscriber.
+func (g *Gate) Hydrated() { g.StateChanged() }
+
 // Wake implements views.Waiter.
 func (g *Gate) Wake() { g.StateChanged() }
 

@@ -151,6 +151,12 @@ func (a *audience) wantedFrom() int64 {
 	return from
 }
 
+func (a *audience) tellHydrated() {
+	for _, s := range a.subscribers() {
+		s.Hydrated()
+	}
+}
+
 func (a *audience) tellStateChanged() {
 	for _, s := range a.subscribers() {
 		s.StateChanged()

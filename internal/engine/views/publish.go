@@ -40,7 +40,9 @@ func (s *step) publish() {
 	if !first {
 		v.tellRowsChanged(v.id, news, cmp.Or(s.from, at).arrived)
 	}
-	if first || factChanged {
+	if first {
+		v.tellHydrated()
+	} else if factChanged {
 		v.tellStateChanged()
 	}
 	v.tellMentioned(mentions, out.Mentions, at, class)

@@ -113,7 +113,9 @@ type Subscriber interface {
 	// RowsChanged says that one of its views has another result as of some tick, or has long been behind and so may have.
 	// The time is when that tick arrived.
 	RowsChanged(ID, News, time.Duration)
-	// StateChanged says that one of its views has become ready or has failed, or that a gate has another fact.
+	// Hydrated says that one of its views has become ready.
+	Hydrated()
+	// StateChanged says that one of its views has failed, that a gate has another fact, or that a Watch has another revision.
 	StateChanged()
 }
 

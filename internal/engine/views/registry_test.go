@@ -85,6 +85,7 @@ func (r *reader) Payer(sched.Class) *sched.Client {
 func (r *reader) RowsChanged(_ ID, news News, _ time.Duration) {
 	r.rowChanges += int(bit(news != NoNews))
 }
+func (r *reader) Hydrated()     { r.states++ }
 func (r *reader) StateChanged() { r.states++ }
 func (r *reader) Wake()         { r.wakeUp++ }
 
