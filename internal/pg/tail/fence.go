@@ -106,10 +106,7 @@ func (f *fence) add(c decodedCommit) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.waiting, f.added = append(f.waiting, c), c.version
-	select {
-	case f.grew <- struct{}{}:
-	default:
-	}
+	signal(f.grew)
 }
 
 func (f *fence) lastAdded() uint64 {

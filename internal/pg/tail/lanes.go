@@ -23,6 +23,7 @@ type lanes struct {
 	most   int
 	free   chan *lane    // they take turns, so none lies idle for a firewall to forget
 	wanted chan struct{} // another would have been used
+	ended  chan struct{} // a fence has
 
 	mu    sync.Mutex
 	all   []*lane
@@ -30,7 +31,8 @@ type lanes struct {
 }
 
 func newLanes(first *lane, gap time.Duration, most int) *lanes {
-	ls := &lanes{gap: gap, most: most, free: make(chan *lane, most), wanted: make(chan struct{}, 1)}
+	ls := &lanes{gap: gap, most: most, free: make(chan *lane, most)}
+	ls.wanted, ls.ended = make(chan struct{}, 1), make(chan struct{}, 1)
 	ls.add(first)
 	return ls
 }
@@ -56,25 +58,35 @@ func (ls *lanes) pids() (pids []uint32) {
 	return pids
 }
 
-// take returns a lane for the fence after one that began at some time. Fences that overlap are spread over the usual
-// wait, or they would all be spent on one burst. That is a median, since a single stall says nothing of the next fence.
-func (ls *lanes) take(ctx context.Context, last time.Time) (*lane, error) {
+// plan returns how long after the last fence the next is due, and whether it could use one more lane.
+//
+// Fences that overlap are spread over the usual wait, or they would all be spent on one burst. That is a median, since
+// a single stall says nothing of the next fence.
+func (ls *lanes) plan() (gap time.Duration, wantsLane bool) {
 	ls.mu.Lock()
+	defer ls.mu.Unlock()
 	waits, count := ls.waits, len(ls.all)
-	ls.mu.Unlock()
 	slices.Sort(waits[:])
 	usual, gap := waits[len(waits)/2], ls.gap
 	if len(ls.free) < count {
 		gap = max(gap, usual/time.Duration(max(ls.most, 2)))
 	}
-	if rest := time.Until(last.Add(gap)); rest > 0 {
-		pg.Pause(ctx, rest)
-	}
-	if len(ls.free) == 0 && count < ls.most && usual >= time.Duration(count+1)*ls.gap {
+	return gap, len(ls.free) == 0 && count < ls.most && usual >= time.Duration(count+1)*ls.gap
+}
+
+// take returns a lane for the fence after one that began at some time. It plans again whenever a fence ends. So
+// whatever the waits have been, none begins later than it would if fences did not overlap.
+func (ls *lanes) take(ctx context.Context, last time.Time) (*lane, error) {
+	gap, wantsLane := ls.plan()
+	for ; time.Since(last) < gap && ctx.Err() == nil; gap, wantsLane = ls.plan() {
 		select {
-		case ls.wanted <- struct{}{}:
-		default:
+		case <-time.After(gap - time.Since(last)):
+		case <-ls.ended:
+		case <-ctx.Done():
 		}
+	}
+	if wantsLane {
+		signal(ls.wanted)
 	}
 	select {
 	case l := <-ls.free:
@@ -90,6 +102,14 @@ func (ls *lanes) giveBack(l *lane, waited time.Duration) {
 	copy(ls.waits[1:], ls.waits[:])
 	ls.waits[0] = waited
 	ls.free <- l
+	signal(ls.ended)
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }
 
 // addLanes makes one login at a time, until there is room for no more or the context ends.

@@ -1,6 +1,7 @@
 package tail
 
 import (
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,5 +54,32 @@ func TestFencesOverlapOnlyAsFarAsMostAreSlow(t *testing.T) {
 		if lanes != c.lanes || gap != c.longestGapInTheEnd || fences > 250*60 {
 			t.Errorf("%s: %d fences on %d lanes, up to %v apart", name, fences, lanes, gap)
 		}
+	}
+}
+
+func TestNoFenceBeginsLaterThanIfNoneOverlapped(t *testing.T) {
+	for seed := range uint64(50) {
+		synctest.Test(t, func(t *testing.T) {
+			draw, most := rand.New(rand.NewPCG(seed, 0)), 1+int(seed%8)
+			ls := newLanes(new(lane), fenceGap, most)
+			for range most - 1 {
+				ls.add(new(lane))
+			}
+			var usual time.Duration
+			for i, last, allEnd := 0, time.Now(), time.Now(); i < 300; i++ {
+				l, _ := ls.take(t.Context(), last)
+				if time.Since(last) > fenceGap && time.Now().After(allEnd) {
+					t.Fatalf("with seed %d, fence %d began %v after all others had ended", seed, i, time.Since(allEnd))
+				}
+				if i%20 == 0 { // a spell, of up to 17 minutes for each fence
+					usual = time.Millisecond << draw.IntN(21)
+				}
+				waited := usual/2 + time.Duration(draw.Int64N(int64(usual)))
+				if last = time.Now(); last.Add(waited).After(allEnd) {
+					allEnd = last.Add(waited)
+				}
+				time.AfterFunc(waited, func() { ls.giveBack(l, waited) })
+			}
+		})
 	}
 }
