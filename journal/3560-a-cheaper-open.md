@@ -34,12 +34,13 @@ A batch of windows ends early once it has 32 rows. Otherwise 16 windows, each wi
 
 A resume's table of keys has left the cache by the time that its views are open. Fetching it in one sweep took that lookup from 5.3% of a resume to 2.9%.
 
-Two further changes were timed against the build that had all those, with two processes of each:
+Each further change was timed against the build before it, with two processes of each:
 
 | | | |
 |---|---|--:|
 | When a view had been hydrated, its group read the views of all its queries, to see whether any had failed. It now reads those of the unready queries only. | a pane of Tallyboard | 0.97 |
 | A list without an order was sorted again and again, only to count its rows for the budget. They are now counted by their keys. A gate that gives up, such as the channels of a busy user, is mostly never sorted. | a first load of Parleyhall | 0.93 |
+| A view that gave up threw away the memory of its pass. That is now emptied and used again, which halves the garbage. | the same | 0.98 |
 
 With them came three small savings, which were together under 1% of a resume: a row's hash is computed once, a short range is counted in one leaf, and a few dropped queries need no map.
 

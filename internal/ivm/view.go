@@ -189,12 +189,13 @@ type pass struct {
 	made          []rows.Row // room for the references of a hydration, during which it has the view's own
 }
 
-var passes = sync.Pool{New: func() any {
-	p := new(pass)
+var passes = sync.Pool{New: func() any { return new(pass).wired() }}
+
+func (p *pass) wired() *pass {
 	p.router.Reader, p.router.Out, p.judge.pass = &p.Reader, &p.out.Routes, p
 	p.Args, p.Reader.Pause, p.Relies = &p.split, p.pause, p.router.WatchBindings
 	return p
-}}
+}
 
 // size estimates what a pass retains that is not yet part of its view, or never will be. Every buffer that can grow with
 // the data must be in it. It goes by lengths, since capacities depend on which runs have used the buffers before.
@@ -252,6 +253,7 @@ func (v *View) execute(env *Env, in Input, body func(*pass)) (out Output) {
 			if out = (Output{Err: cause.err, Work: p.Work}); cause.err == errTooBroad {
 				out = v.GiveUp()
 				out.Work = p.Work
+				p.salvage()
 			}
 		default:
 			panic(cause)
@@ -300,6 +302,16 @@ func (p *pass) recycle() {
 	if cap(p.deltas)+cap(p.made)+p.sent.Len() <= 3*largest {
 		passes.Put(p)
 	}
+}
+
+// salvage is recycle for a pass that has stopped halfway, as is usual for some gates. It keeps only memory that it has emptied.
+func (p *pass) salvage() {
+	if p.IsReading() {
+		return
+	}
+	clear(p.stage.read)
+	*p = pass{Reader: p.Reader, stage: stage{read: p.stage.read[:0]}, deltas: p.deltas, made: p.made[:0]}
+	p.wired().recycle()
 }
 
 func (p *pass) hydrate() {

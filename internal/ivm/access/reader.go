@@ -201,6 +201,9 @@ func (r *Reader) report(q *Request, path []leg, ranges, work int, tally Tally) {
 	}
 }
 
+// IsReading reports whether a lookup has begun and not ended. After a panic, such a reader cannot be used again.
+func (r *Reader) IsReading() bool { return r.depth > 0 }
+
 // Reset lets go of everything that the reader has seen of a snapshot.
 func (r *Reader) Reset() {
 	for _, d := range r.drivers {
