@@ -28,3 +28,8 @@ Three nodes with 12,000 clients, TLS, spares and churn shared six cores with Pos
 | KB a client | 92 | 155 |
 
 A node of 4,000 clients now collects every 31 s, after 340 MB of garbage in place of 105. The heap takes half a minute to grow, and meanwhile putting its fresh pages into huge ones took 1.3%.
+
+## The larger heap's own cost
+
+We took that 1.3% for a cost of growing. But a node of 8,000 clients still spent 0.9% on it after two minutes. It asked for every huge page again each 5 s, and the kernel interrupts every core even for one that is huge already.
+It now remembers those, and asks again only for a page that has had a gap, or once in two minutes. A pass over 900 MB takes 4 to 9 ms of processor time, where it took 36 to 92.

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/levada-sync/levada/internal/sys/clock"
 )
 
 const (
@@ -91,13 +93,8 @@ func Govern(ctx context.Context) {
 // keepHeapGathered follows the heap as it grows.
 func keepHeapGathered(ctx context.Context) {
 	const gatherEvery = 5 * time.Second
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(gatherEvery):
-			gatherHeap()
-		}
+	for g := new(gatherer); clock.Sleep(ctx, gatherEvery); {
+		g.gatherHeap()
 	}
 }
 

@@ -4,4 +4,6 @@ package cores
 
 func slacken() {}
 
-func gatherHeap() {}
+type gatherer struct{}
+
+func (*gatherer) gatherHeap() {}
