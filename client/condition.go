@@ -81,9 +81,7 @@ func (c *Client) conditionsOf(ops []Op) (conditions []protocol.Op, _ error) {
 			maps.Copy(expected.Row, part.Row)
 			maps.Copy(expected.Types, part.Types)
 		}
-		if stale, has := c.core.StaleRow(o.op, expected, o.unchanged); has && (len(own[0].After) > 0 || c.isCopy(o, answers)) {
-			own = c.widened(own, key, o, stale, answers)
-		}
+		own = c.widened(own, key, o, expected, answers)
 		conditions = append(conditions, own...)
 		if sources := c.sourcesOf(o, answers); len(sources) > 0 {
 			conditions = append(conditions, protocol.Op{Expect: o.op.Table(), Row: key.Row, Types: key.Types, After: sources})
@@ -111,11 +109,23 @@ func withPart(conditions []protocol.Op, key, part protocol.Op) []protocol.Op {
 	return conditions
 }
 
-// widened also compares the columns that an operation replaces, as far as they were shown, since the compared ones cannot
+// widened also compares the columns that an operation replaces, as far as they were shown, where the expected values cannot
 // vouch for them. A copy's value that the operation gives may be a draft's, and not one that the app was shown.
-func (c *Client) widened(conditions []protocol.Op, key protocol.Op, o Op, stale replica.Showing, answers []core.Answer) []protocol.Op {
+func (c *Client) widened(conditions []protocol.Op, key protocol.Op, o Op, expected protocol.Op, answers []core.Answer) []protocol.Op {
 	isCopy := c.isCopy(o, answers)
+	if !isCopy && len(conditions[0].After) == 0 {
+		return conditions
+	}
+	stale, isAhead := c.core.StaleRow(o.op, expected, o.unchanged)
+	if isCounted := false; !isAhead {
+		if stale, isCounted = c.core.Counted(o.op, o.unchanged, c.shownSpan(o, answers)); !isCounted {
+			return conditions
+		}
+	}
 	for _, column := range c.core.Replaced(o.op, o.unchanged) {
+		if !isAhead && stale.IsTimestamp(column) { // a guess has its own clock
+			continue
+		}
 		part, err := c.expectation(o, column, answers)
 		if sight, has := stale.Seen(column); has && (err != nil || isCopy && c.core.IsGiven(o.op, o.asSeen(), column)) {
 			part, err = literalOf(column, sight, conditions[0].After)
@@ -125,6 +135,19 @@ func (c *Client) widened(conditions []protocol.Op, key protocol.Op, o Op, stale 
 		}
 	}
 	return conditions
+}
+
+// shownSpan returns the writes that were pending in the row on which an operation is made, if that is known.
+func (c *Client) shownSpan(o Op, answers []core.Answer) *Span {
+	if o.seen == nil {
+		if _, shown, has := c.core.Handed(o.op, answers, func(row Row) bool { return row.Has(o.unchanged[0]) }); has {
+			return &shown
+		}
+	} else if !c.isCopy(o, answers) {
+		shown, _ := c.pendingIn(o, answers)
+		return &shown
+	}
+	return nil
 }
 
 // isCopy reports whether the seen row has only its values to tell which writes it showed.

@@ -17,6 +17,8 @@ Postgres then has version 3 too, by a write that the next edit names. Only the d
 
 A copy's own value is compared, unless it is the one that the write gives, as in a draft. The stale row's then stands in.
 
+A mutator that only guesses `version + 1` is much the same, and gets the same answer, with [two gaps](bugs/SPA2-a-guessed-count-was-another-users.md). Only integers count there, or every status that a mutator sets would make later edits stricter than the app asked.
+
 ## The write has failed, and the copy outlasts it
 
 A form has a copy with version 2. That came from a write which was then rejected, or it arrived beneath that write ([RWA5](bugs/RWA5-a-copy-of-a-mutators-guess.md)). TypeScript knew what each write had shown, until a restart. The Go core never knew.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -78,6 +79,8 @@ type showings struct {
 	// values say nothing of the other columns of stale, which is the first row that showed so.
 	ahead []string
 	stale replica.Showing
+	// counted has the integers that it changed without comparing them. Another user may have counted up to the same.
+	counted []string
 }
 
 // follow takes the edits of one replay.
@@ -91,6 +94,9 @@ func (s *showings) follow(edits []replica.Edit, isGuess bool, beneath []string) 
 	}
 	if isGuess {
 		s.guesses.note(s.last.With(edits, false), s.first)
+	}
+	if s.counted == nil && s.last.Exists() {
+		s.counted = s.last.Counted(edits)
 	}
 	if s.ahead == nil && s.last.Exists() {
 		if s.ahead = append(s.last.Ahead(edits), beneath...); s.ahead != nil {
@@ -151,7 +157,7 @@ func (l *markList) leave(row uint64, e *rowEdits) {
 // settle takes what a write has shown of a row, and lets go of all that but a stale row.
 func (l *markList) settle(item replica.Item, e *rowEdits) {
 	s, row := e.shown, hashOfRow(item)
-	e.shown = showings{}
+	e.shown = showings{counted: s.counted}
 	if e.failed {
 		m := s.guesses
 		m.markedRow = markedRow{e.name, row}
@@ -239,6 +245,24 @@ func (c *Core) StaleRow(op, expected protocol.Op, compared []string) (replica.Sh
 	item, _ := ws.synced.replica.ItemOf(ws.asShown(op))
 	_, seen := ws.synced.replica.Showings(expected)
 	return ws.log.staleRow(item, seen, compared)
+}
+
+// Counted returns the row that an operation names, if a write to it has changed a compared integer without a condition on
+// that. It looks at the writes from a span on, or with nil at the pending ones.
+func (c *Core) Counted(op protocol.Op, compared []string, shown *Span) (now replica.Showing, has bool) {
+	ws := &c.writes
+	op = ws.asShown(op)
+	item, _ := ws.synced.replica.ItemOf(op)
+	after := cmp.Or(shown, new(ws.span())).After
+	for _, e := range slices.Backward(ws.log.byRow[item]) {
+		if e.ref <= after {
+			break
+		} else if !e.failed && slices.ContainsFunc(e.shown.counted, func(column string) bool { return slices.Contains(compared, column) }) {
+			now, _ = ws.synced.replica.Showings(op)
+			return now, true
+		}
+	}
+	return now, false
 }
 
 // IsGiven reports whether a copy of a row has the value that an operation gives a column, as a draft does.

@@ -120,6 +120,28 @@ func (s Showing) Ahead(edits []Edit) (names []string) {
 	return names
 }
 
+// Counted returns the integer columns that some edits of this row change, and that no condition among them compares.
+func (s Showing) Counted(edits []Edit) (names []string) {
+	for _, e := range edits {
+		if e.Expects || e.table != s.table {
+			continue
+		}
+		for column, cell := range e.cells {
+			compares := func(other Edit) bool { return other.Expects && other.cells[column] != nil }
+			if s.table.Type(column).Kind == row.Int && !cell.Same(s.data.Cell(column)) && !slices.ContainsFunc(edits, compares) {
+				names = append(names, s.table.Columns[column].Name)
+			}
+		}
+	}
+	return names
+}
+
+// IsTimestamp reports whether a column has that type, with a zone or without.
+func (s Showing) IsTimestamp(name string) bool {
+	column, _, _ := s.cell(name)
+	return column >= 0 && s.table.Type(column).Kind == row.Timestamp
+}
+
 // Showings returns the row that an operation names as it is shown now, and the values that the operation has for it.
 func (r *Replica) Showings(op protocol.Op) (now, given Showing) {
 	t := r.whole.TableCalled(op.Table())

@@ -129,6 +129,8 @@ export interface Beneath {
    * nothing of the row's other columns.
    */
   readonly ahead?: readonly string[] | undefined;
+  /** The integers that one of the writes has changed without comparing them. Another user may have counted up to the same. */
+  readonly counted?: readonly string[] | undefined;
 }
 
 /** A function under a symbol passes through the proxies of Vue and the like, and stays out of comparisons. */

@@ -101,6 +101,17 @@ function aheadOf(table: Table, conditions: readonly Op[], before: Row, row: Row)
   });
 }
 
+/** The integer columns that a write changes, and that are in none of its conditions. */
+function countedIn(table: Table, conditions: readonly Op[], before: Row, row: Row): string[] {
+  return table.layout.columns.flatMap(({ name, type }, at) => {
+    const isCounted = type.kind === "int" && before.bytesAt(at) !== row.bytesAt(at);
+    return isCounted && !conditions.some((op) => Object.hasOwn(op.row, name)) ? name : [];
+  });
+}
+
+const withMore = (columns: readonly string[] | undefined, more: readonly string[]) =>
+  more.every((column) => columns?.includes(column)) ? columns : [...new Set([...(columns ?? []), ...more])];
+
 /** Follows a write's guess, which began at a mark. If a mutator's has changed, it returns the former one. */
 export function noteLaid(replica: Replica, mark: number, body: Body, write: Shows): readonly Showing[] | undefined {
   const name = nameOf(body);
@@ -116,9 +127,9 @@ export function noteLaid(replica: Replica, mark: number, body: Body, write: Show
     const uncovered = covered && namesIn(prior).filter((other) => !covered.has(other));
     const rest = uncovered ? uncovered.reduce<Beneath | undefined>((rest, name) => ({ name, rest }), undefined) : prior;
     const [confirmed, lowest] = [table.beneath.get(id), prior?.lowest ?? name];
-    const more = nameless[0] && before && row ? aheadOf(table, nameless, before, row) : [];
-    const ahead = more[0] ? [...new Set([...(prior?.ahead ?? []), ...more])] : prior?.ahead;
-    const list = { name, rest, prior, round: replica.round, confirmed, lowest, ahead };
+    const ahead = withMore(prior?.ahead, nameless[0] && before && row ? aheadOf(table, nameless, before, row) : []);
+    const counted = withMore(prior?.counted, before && row ? countedIn(table, ofRow, before, row) : []);
+    const list = { name, rest, prior, round: replica.round, confirmed, lowest, ahead, counted };
     if (ahead) write.wasAhead = true;
     table.pending.set(id, list);
     if (row) beneathRow.set(row, list);

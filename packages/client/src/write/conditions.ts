@@ -84,16 +84,25 @@ function subjectOf(schema: Schema, screen: Screen, { op, columns, seen }: Condit
     .filter((column) => !columns.includes(column) && (op.delete || Object.hasOwn(op.row, column)));
 
   /** Compares those too, as far as they were shown, where the compared ones cannot vouch for them. */
-  function widened(after: string[] | undefined, valuesFor: (column: string) => object): Op[] {
-    const parts = replaced.flatMap((one) => attempt(() => expect(valuesFor(one), after, undefined, [one])) ?? []);
+  function widened(after: string[] | undefined, valuesFor: (column: string) => object, more = replaced): Op[] {
+    const parts = more.flatMap((one) => attempt(() => expect(valuesFor(one), after, undefined, [one])) ?? []);
     const merged = (field: "row" | "types") => Object.fromEntries(parts.flatMap((op) => Object.entries(op[field]!)));
     return parts[0] ? [{ ...parts[0], row: merged("row"), types: merged("types") as Op["types"] }] : [];
+  }
+
+  /** The same on a row with pending writes. A guess has its own clock, so no timestamp is compared for a count's sake. */
+  function widenedOn(table: Table, row: Row, list: Beneath | undefined): Op[] {
+    const isCompared = (some: Beneath["ahead"]) => some?.some((column) => columns.includes(column));
+    if (!isCompared(list?.ahead) && !isCompared(list?.counted)) return [];
+    const isTimestamp = (column: string) => attempt(() => table.types[table.column(column)]!.kind) === "timestamp";
+    const more = isCompared(list!.ahead) ? replaced : replaced.filter((column) => !isTimestamp(column));
+    return widened(namesIn(list), (column) => valuesOf(table, row, [column]), more);
   }
 
   const id = ids.find((id) => table!.rows.has(id));
   const row = id === undefined ? undefined : table!.rows.get(id);
   const isTheRow = (other: object) => idsOf(other).some((id) => ids.includes(id));
-  return { name, table, ids, id, row, idsOf, isTheRow, literals, expect, replaced, widened };
+  return { name, table, ids, id, row, idsOf, isTheRow, literals, expect, replaced, widened, widenedOn };
 }
 
 type Under = Pick<Showing, "table" | "confirmed">;
@@ -141,6 +150,8 @@ function onCopy(screen: Screen, subject: Subject, condition: Condition, list: Be
     const unedited = (column: string) => of.copy.has(column) && of.copy.get(column) !== given.get(column);
     const former = stale.table.pick(stale.row!);
     ops.push(...subject.widened(shown?.names, (column) => (unedited(column) ? seen! : former)));
+  } else if (row && columns.every((column) => of.copy.get(column) === of.now.get(column))) {
+    ops.push(...subject.widenedOn(table, row, list));
   }
   return after.size > 0 ? [...ops, expect(seen!, [...after], undefined, [])] : ops;
 }
@@ -156,12 +167,10 @@ function expectations(schema: Schema, screen: Screen, condition: Condition, layi
   if (seen && idsOf(seen)[0] !== undefined && !isTheRow(seen))
     throw new TypeError("seen must be the row that is written");
   const pending = row && (laying ? table!.pending.get(id!) : screen.written.beneath(name, id!));
-  function onRow(table: Table, row: Row, list: Beneath | undefined): Op[] {
-    const after = namesIn(list);
-    const shown = expect(valuesOf(table, row, columns), after, { table, confirmed: list?.confirmed });
-    const isAhead = list?.ahead?.some((column) => columns.includes(column));
-    return isAhead ? [shown, ...subject.widened(after, (column) => valuesOf(table, row, [column]))] : [shown];
-  }
+  const onRow = (table: Table, row: Row, list: Beneath | undefined) => [
+    expect(valuesOf(table, row, columns), namesIn(list), { table, confirmed: list?.confirmed }),
+    ...subject.widenedOn(table, row, list),
+  ];
   const [source, given] = (seen && sourceOf(seen)) ?? [];
   // A row keeps its identity for as long as its values stay, whichever writes come and go beneath it.
   if (!seen || (row && (row === given || row.value === seen))) {
