@@ -1037,6 +1037,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3400](3400-a-transport-is-judged-by-its-messages.md) A transport is judged by its messages
 - [3420](3420-a-record-against-every-promise.md) A record against every promise
 - [3500](3500-moves-in-turn-waits-at-once.md) Fences move in turn, and wait at once
+- [3501](3501-one-fence-for-each-tick.md) One fence for each tick
 - [3520](3520-a-delay-ends-with-a-tick.md) A delay ends with a tick
 - [3521](3521-the-links-pace-on-trial.md) The link's pace on trial
 - [3540](3540-a-shared-view-is-compared-once.md) A shared view is compared once

@@ -28,7 +28,8 @@ type tenure struct {
 	next            func(context.Context) (row.Transaction, error)
 	buffered        func() bool // next would not wait
 	confirm         func(version uint64)
-	stop            func() // if set, ends the reading of the slot
+	pace            func(gap time.Duration) // if set, is tail.Tail.Pace
+	stop            func()                  // if set, ends the reading of the slot
 }
 
 // publisher is the state that the goroutines of one tenure share.
@@ -101,7 +102,12 @@ func (p *publisher) pump(ctx context.Context, r tenure, leastGap time.Duration) 
 		}
 		now := time.Now()
 		if !now.Before(due) && packer.flush() {
-			due = now.Add(max(leastGap, p.subscribers.gap()))
+			gap := p.subscribers.gap()
+			if r.pace != nil { // so this wait only joins fences that end together
+				r.pace(gap)
+				gap /= 2
+			}
+			due = now.Add(max(leastGap, gap))
 		}
 		if taken < backlog && !packer.large() && !sleep(ctx, min(due.Sub(now), drainInterval)) {
 			return ctx.Err()

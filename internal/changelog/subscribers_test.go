@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -35,4 +36,18 @@ func TestBatchesComeAsOftenAsTheQuickestNodeTakesThem(t *testing.T) {
 			t.Errorf("%d: for %v, batches are %v apart", i, c.wanted, got)
 		}
 	}
+}
+
+func TestTheSlotsReaderIsToldHowOftenCommitsAreWanted(t *testing.T) {
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		var paced atomic.Int64
+		pace := func(gap time.Duration) { paced.Store(int64(gap)) }
+		s := startScript(t, l, "e", 0, 0, func(r *tenure) { r.pace = pace })
+		for i, wanted := range []time.Duration{25 * time.Millisecond, 5 * time.Millisecond, 20 * time.Millisecond} {
+			l.WantBatchesEvery(wanted)
+			time.Sleep(5 * presenceInterval)
+			s.send(commit(uint64(i+1), 10))
+			await(t, "the pace", func() bool { return paced.Load() == int64(wanted) })
+		}
+	})
 }

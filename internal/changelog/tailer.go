@@ -278,6 +278,7 @@ func (t *tailer) readAsFirst(ctx context.Context) error {
 func (t *tailer) newTenure(tail *tail.Tail) tenure {
 	r := tenure{epoch: tail.Epoch().ID, history: tail.History(), start: tail.Start()}
 	r.next, r.buffered, r.confirm, r.stop = tail.Next, tail.Buffered, tail.Confirm, tail.Close
+	r.pace = tail.Pace
 	if h := t.monitor.get(); h.epoch == r.epoch {
 		r.seen = h.version
 	}

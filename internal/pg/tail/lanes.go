@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/pg"
@@ -20,6 +21,7 @@ const loginPause = time.Minute
 // One goroutine calls take, and any may call the other methods.
 type lanes struct {
 	gap    time.Duration // the least time between two fences
+	paced  atomic.Int64  // a longer one, as in Tail.Pace
 	most   int
 	free   chan *lane    // they take turns, so none lies idle for a firewall to forget
 	wanted chan struct{} // another would have been used
@@ -67,7 +69,7 @@ func (ls *lanes) plan() (gap time.Duration, wantsLane bool) {
 	defer ls.mu.Unlock()
 	waits, count := ls.waits, len(ls.all)
 	slices.Sort(waits[:])
-	usual, gap := waits[len(waits)/2], ls.gap
+	usual, gap := waits[len(waits)/2], max(ls.gap, time.Duration(ls.paced.Load()))
 	if len(ls.free) < count {
 		gap = max(gap, usual/time.Duration(max(ls.most, 2)))
 	}

@@ -8,9 +8,12 @@ import (
 )
 
 // makeFences makes fences for a minute as fast as they are due, and adds each lane that is wanted.
-func makeFences(t *testing.T, most int, wait func(int) time.Duration) (count, fences int, longestGap time.Duration) {
+func makeFences(
+	t *testing.T, most int, paced time.Duration, wait func(fence int) time.Duration,
+) (count, fences int, longestGap time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		ls := newLanes(new(lane), fenceGap, most)
+		ls.paced.Store(int64(paced))
 		for began, last := time.Now(), time.Now(); time.Since(began) < time.Minute; fences++ {
 			l, _ := ls.take(t.Context(), last)
 			if time.Since(began) > time.Minute/2 {
@@ -45,7 +48,7 @@ func TestFencesOverlapOnlyAsFarAsMostAreSlow(t *testing.T) {
 		"slow, with stalls":       {4, 40 * ms, time.Second, 4, 10 * ms},
 		"slow, on a small server": {1, 40 * ms, 40 * ms, 1, 40 * ms},
 	} {
-		lanes, fences, gap := makeFences(t, c.most, func(fence int) time.Duration {
+		lanes, fences, gap := makeFences(t, c.most, 0, func(fence int) time.Duration {
 			if fence < 100 && fence%10 == 0 {
 				return c.stall
 			}
@@ -53,6 +56,16 @@ func TestFencesOverlapOnlyAsFarAsMostAreSlow(t *testing.T) {
 		})
 		if lanes != c.lanes || gap != c.longestGapInTheEnd || fences > 250*60 {
 			t.Errorf("%s: %d fences on %d lanes, up to %v apart", name, fences, lanes, gap)
+		}
+	}
+}
+
+func TestFencesComeOnlyAsOftenAsTheirCommitsAreWanted(t *testing.T) {
+	const ms = time.Millisecond
+	for wait, want := range map[time.Duration]int{ms: 1, 20 * ms: 1, 30 * ms: 2, 90 * ms: 4} {
+		lanes, fences, gap := makeFences(t, 8, 25*ms, func(int) time.Duration { return wait })
+		if lanes != want || gap != 25*ms || fences > 40*60 {
+			t.Errorf("with a wait of %v: %d fences on %d lanes, up to %v apart", wait, fences, lanes, gap)
 		}
 	}
 }

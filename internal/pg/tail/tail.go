@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/jackc/pglogrepl"
@@ -399,6 +400,10 @@ func (t *Tail) Buffered() bool {
 	}
 	return t.head != nil && (t.head.More || t.head.Version <= t.guard.fence.passage().version)
 }
+
+// Pace says that the caller has no use for commits more often than this. They then gather before their fence, which
+// spares Postgres the fences in between, and each commit a second wait.
+func (t *Tail) Pace(gap time.Duration) { t.guard.fence.lanes.paced.Store(int64(gap)) }
 
 // Confirm lets Postgres forget the commits up to a version. It is cheap. It ignores a version that Next has not yet
 // given whole, and one before the last confirmed.
