@@ -2,8 +2,7 @@
 import type { WriteContents } from "../api.ts";
 import { attempt } from "../attempt.ts";
 import { fieldOf, mapValues, own, withFields } from "../query/ast.ts";
-import { noteLaid, type Shows } from "./beneath.ts";
-import type { DeviceMarks } from "./marks.ts";
+import { noteLaid, type Showing, type Shows } from "./beneath.ts";
 import { fitted } from "./fitted.ts";
 import type { Hints } from "./hints.ts";
 import { followInserts } from "./inserts.ts";
@@ -102,7 +101,7 @@ export interface Scene {
   readonly report: Report;
   /** Is told of the rows that a mutator has inserted, if its write has none as `guessed`. */
   readonly keepGuessed?: (rows: GuessedRow[]) => void;
-  readonly marks?: DeviceMarks;
+  readonly marks?: { noteFormerGuess(write: Guessable, former: readonly Showing[]): void };
 }
 
 /** An app may pass a whole result row, with its related rows and generated columns, and for a delete with more than its key. */
