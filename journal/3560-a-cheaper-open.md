@@ -21,7 +21,7 @@ Each row has the changes above it. Tallyboard was run twice.
 |---|--:|--:|
 | A relation's windows are filled 16 at a time, and their rows are copied 32 at a time. | 0.95; 0.91 | 0.95 |
 | A prepared compilation is one array of steps, and not a node for each question. | 0.93; 0.93 | 0.95 |
-| Sets are sorted by dealing into a second array. A view's routes are sorted only if a later tick has to be searched for them. Readers and route keys are reused. | 0.91; 0.90 | 0.93 |
+| Sets are sorted by dealing into a second array. A view's routes are sorted only if a later tick has to be searched for them. Readers and route keys are reused, and a bucket of routes keeps a third free in place of a fifth. | 0.91; 0.90 | 0.93 |
 | A form shares all but its key with the others of its pattern, and so has 32 bytes. | 0.89; 0.88 | 0.89 |
 | … but without telling the copy which ranges come next | 0.91; 0.88 | 0.92 |
 
@@ -43,6 +43,25 @@ Each further change was timed against the build before it, with two processes of
 | A view that gave up threw away the memory of its pass. That is now emptied and used again, which halves the garbage. | the same | 0.98 |
 
 With them came three small savings, which were together under 1% of a resume: a row's hash is computed once, a short range is counted in one leaf, and a few dropped queries need no map.
+
+## All together
+
+The last build also had the other changes of that day, among them [shared comparisons](3540-a-shared-view-is-compared-once.md), which made a pane's patch about a fifth dearer.
+
+| against `21a0660b`, two processes of each | time | allocations |
+|---|--:|--:|
+| Tallyboard: a first load | 0.91 | 560 for 613 |
+| … a resume | 0.88 | 556 for 613 |
+| … a pane | 0.95 | 128 for 144 |
+| a first load of Quaydesk | 0.94 | 934 for 1,130 |
+| … of Grantham | 0.93 | 323 for 349 |
+| … of Parleyhall | 0.84 | 417 for 551 |
+
+**That is a tenth, where the aim was a third,** and by the profile's shares about 2% of a steady node. The lab cannot show so little.
+In one crash of each build, with a core for the survivor, 1,950 clients resumed in 3.4 s, against 4.2 s for `f8299e67`. The two profiles had the same seconds of hydration, on a machine whose speed varied by a fifth.
+
+**What stands in the way.** A load of Tallyboard sends about 570 rows, and three fifths of its time is hydration. Each row is sought, checked, copied, sorted into a set, routed and later freed, and none of those steps has a tenth of the whole.
+A third would need fewer rows to be hydrated for each client, which is a matter of [placement](2700-placement.md). Matching and repairs were profiled, at 2.5% and 4.3% of a node, and were left as they are.
 
 ## What failed
 
