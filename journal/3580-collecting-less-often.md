@@ -29,6 +29,11 @@ Three nodes with 12,000 clients, TLS, spares and churn shared six cores with Pos
 
 A node of 4,000 clients now collects every 31 s, after 340 MB of garbage in place of 105. The heap takes half a minute to grow, and meanwhile putting its fresh pages into huge ones took 1.3%.
 
+## At most 64 KB
+
+Quaydesk's 6,667 clients then took 185 KB each. Its clients are small, so it was lent much, and a node also has peaks outside the heap and the slabs. We first blamed the loan to large commits, but halving that left 182.
+So the loan is now at most 64 KB for each client, which is 52 more than before for any app. The target's clients have more rows, and are lent about 36 KB either way.
+
 ## The larger heap's own cost
 
 We took that 1.3% for a cost of growing. But a node of 8,000 clients still spent 0.9% on it after two minutes. It asked for every huge page again each 5 s, and the kernel interrupts every core even for one that is huge already.

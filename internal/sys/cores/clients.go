@@ -78,10 +78,11 @@ func (h holdings) loan(crowd uint64) uint64 {
 		forClient  = 12 << 10  // about half of what one keeps live
 		forArrival = 100 << 10 // about the garbage of a resume
 		allowance  = 140 << 10 // of the 200 KB that an operator gives a client; the rest is for peaks
+		mostEach   = 64 << 10  // since an app with small clients may have large peaks
 	)
 	small := min(h.clients*forClient+min(crowd*forArrival, 3*h.live), share(h.room))
 	allowed, taken := h.clients*allowance, h.live+garbageRoom(h.live)+h.slabs
-	return max(small, min(allowed-min(taken, allowed), share(h.unmapped)))
+	return max(small, min(allowed-min(taken, allowed), h.clients*mostEach, share(h.unmapped)))
 }
 
 // keepLoanCurrent follows the clients, and the memory that other processes take. Collections alone are too far apart.

@@ -72,9 +72,10 @@ func TestALargeLoanFillsTheClientsAllowanceAndTakesNoPageOfACopy(t *testing.T) {
 		unmapped     int64
 		want         uint64
 	}{
-		"ample memory":            {200 * mib, 0, 16 * gib, 750 * mib},
-		"a crowd that fits in it": {200 * mib, 1024, 16 * gib, 750 * mib},
+		"ample memory":            {200 * mib, 0, 16 * gib, 640 * mib},
+		"a crowd that fits in it": {200 * mib, 1024, 16 * gib, 640 * mib},
 		"a larger crowd":          {200 * mib, 20_000, 16 * gib, 1020 * mib},
+		"clients with more rows":  {500 * mib, 0, 16 * gib, 450 * mib},
 		"clients with many rows":  {2 * gib, 0, 16 * gib, 120 * mib},
 		"little beside copies":    {200 * mib, 0, 2 * gib, 256 * mib},
 		"copies that do not fit":  {200 * mib, 0, -gib, 120 * mib},
