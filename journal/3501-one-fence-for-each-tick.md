@@ -19,9 +19,24 @@ These are the real programs at 300 commits a second, with the node's ticks fixed
 | now | 30 ms | 124.8; 126.4 | 173; 173 | 0.28; 0.29 | 0.11; 0.12 |
 
 So on a quick disk it saves Postgres about a tenth of a core, and a commit 2 ms. On a slow one the wait is the same, with fewer fences: by count, a wait of 90 ms takes four connections in place of eight.
-With a node that ticked every 10 ms, three pairs of runs showed no difference.
+With a node that ticked every 10 ms, three pairs of runs showed no difference. These builds had cgo, which makes each waking dearer, so the last column is too high for both.
 
 **The cost.** The end of a large commit did not wait for a batch to be due, and now waits for its fence like any other. That is half a tick on average. One fence still covers all that has come, so the rate is not limited.
+
+## The stream wakes the tailer less often
+
+Postgres sends three messages for the smallest commit, and a tailer spent most of its time waking for them. So while nodes ask for a gap, the reader now lets messages gather for an eighth of what that exceeds 5 ms: 2.5 ms at a tick of 25.
+
+**The pause alone gained nothing,** even at 10 ms. Go's poller wakes a thread for each packet of any socket that it knows, whether or not somebody reads. The second tailer's pause had the same fault.
+The socket's `SO_RCVLOWAT` is now raised during the pause. At 1,500 commits a second, in four turns of 2 s each within one run:
+
+| pause | the tailer's cores | its context switches a second |
+|---|--:|--:|
+| none | 0.107 to 0.154; mean 0.130 | 2,600 to 3,300 |
+| 2.5 ms, as chosen | 0.076 to 0.104; mean 0.090 | 1,600 to 1,800 |
+| 5 ms | 0.068 to 0.109; mean 0.096 | 1,400 to 1,500 |
+
+A commit may miss a fence by that pause, which by count adds under 2 ms on average. An idle node asks for no gap over 5 ms, and so gets no pause.
 
 ## What is left on the way to a tick
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -37,6 +38,7 @@ const (
 
 	// A read of less has caught up with Postgres. One of more may only have emptied the window.
 	caughtUpBytes = 2 << 10
+	quietBytes    = 16 << 10 // far less than a socket's buffer, which the kernel would otherwise resize
 )
 
 // Options are the choices for a Conn. Its reader may change Silence and Pause between two messages.
@@ -126,20 +128,25 @@ func (s *Conn) Start(ctx context.Context, slot string) error {
 		"proto_version '1'", "publication_names 'levada'", fmt.Sprintf("binary '%t'", !s.Text), "messages 'true'"}})
 	if err == nil {
 		s.PID, s.Socket, s.frontend = s.Postgres.PID(), s.Postgres.Conn(), s.Postgres.Frontend()
-		s.Narrowed = narrowLoopback(s.Socket)
+		s.Narrowed = narrowLoopback(tcpOf(s.Socket))
 	}
 	return err
 }
 
-// narrowLoopback reports whether a connection is over loopback, and now has its window.
-func narrowLoopback(conn net.Conn) bool {
+// tcpOf returns nil for another kind of socket.
+func tcpOf(conn net.Conn) *net.TCPConn {
 	switch conn := conn.(type) {
 	case *net.TCPConn:
-		return conn.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() && conn.SetReadBuffer(loopbackWindow) == nil
+		return conn
 	case interface{ NetConn() net.Conn }:
-		return narrowLoopback(conn.NetConn())
+		return tcpOf(conn.NetConn())
 	}
-	return false
+	return nil
+}
+
+// narrowLoopback reports whether a connection is over loopback, and now has its window.
+func narrowLoopback(conn *net.TCPConn) bool {
+	return conn != nil && conn.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() && conn.SetReadBuffer(loopbackWindow) == nil
 }
 
 func (s *Conn) shareOfLateness() time.Duration { return s.sent.Sub(s.committed) / pauseShare }
@@ -155,10 +162,31 @@ func (s *Conn) pause() time.Duration {
 	return bulkPause
 }
 
+// gather pauses. Go's poller wakes a thread for each packet, even of a socket that nobody reads, so between small
+// commits the socket is told to keep quiet meanwhile.
+func (s *Conn) gather() {
+	pause := s.pause()
+	if tcp := tcpOf(s.Socket); pause > 0 && s.bytes < bulkBytes && tcp != nil {
+		wakeAt(tcp, quietBytes)
+		defer wakeAt(tcp, 1)
+	}
+	time.Sleep(pause)
+}
+
+// wakeAt sets how many bytes make a socket readable. It fails only if the system lacks the option, or the socket has
+// ended, which the next read reports.
+func wakeAt(conn *net.TCPConn, bytes int) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes)
+		})
+	}
+}
+
 // Read feeds the frontend. Until the stream has started, the deadlines are pgconn's.
 func (s *Conn) Read(p []byte) (int, error) {
 	if s.drained && s.Socket != nil {
-		time.Sleep(s.pause())
+		s.gather()
 	}
 	for {
 		if s.Socket != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
@@ -134,4 +135,17 @@ func TestALaneIsAddedOnlyOnTheServerThatTheOthersWriteTo(t *testing.T) {
 			t.Errorf("it has the lanes %v: %v", m.Pids(), err)
 		}
 	}
+}
+
+func TestAPacedTailGivesSmallAndLargeCommitsAlike(t *testing.T) {
+	t.Parallel()
+	f := harness.Follow(t, pgtest.Database(t, harness.SimpleTable), harness.Tables("t"))
+	f.Tail.Pace(100 * time.Millisecond)
+	for _, rows := range []int{1, 1, 100, 20_000, 1} {
+		f.Exec(fmt.Sprintf("insert into t select (select max(id) from t) + i from generate_series(1, %d) i", rows))
+		if ops := f.CatchUp(); len(ops) != rows {
+			t.Fatalf("of %d rows it gave %d", rows, len(ops))
+		}
+	}
+	f.Verify()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"strconv"
+	"time"
 
 	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/pghosts"
@@ -22,14 +23,21 @@ const (
 const decodingSQL = `select exists (select from pg_stat_activity where pid = $1 and backend_type = 'walsender'
 	and coalesce(wait_event_type, '') not in ('Client', 'Activity') and ` + pg.HistorySQL + ` = $2)`
 
+// pause returns how long messages may gather in the socket. Postgres sends three for the smallest commit, and to wake
+// for each is most of a tailer's work. While commits are wanted at once, none waits.
+func (t *Tail) pause() time.Duration {
+	const atOnce, share = 5 * time.Millisecond, 8
+	if t.second {
+		return secondPause
+	}
+	return max(time.Duration(t.paced.Load())-atOnce, 0) / share
+}
+
 // openStream takes the slot, or for a second Tail a copy of it.
 func (t *Tail) openStream(ctx context.Context, slot string, text bool) (*stream.Conn, error) {
 	options := stream.Options{Epoch: t.epoch.ID, Text: text, Silence: t.source.silence << min(t.source.silences.Load(), mostDoublings)}
 	options.AtWork = func(pid uint32) bool {
 		return t.db.Says(context.WithoutCancel(ctx), decodingSQL, pid, t.epoch.History)
-	}
-	if t.second {
-		options.Pause = secondPause
 	}
 	session := pg.Settings{"wal_sender_timeout": t.db.StreamTimeout(), "idle_session_timeout": t.db.LockTimeout()}
 	t.spills = spillWatch{raised: &t.source.workMem, had: t.source.workMem.Load(), memory: t.memory}

@@ -76,6 +76,8 @@ type Tail struct {
 	confirmed atomic.Uint64 // the caller no longer needs the commits up to here
 	recorded  atomic.Uint64 // in levada.confirmed; the slot is told no more
 
+	paced atomic.Int64 // as in Pace
+
 	running context.Context // its cause is why the Tail failed
 	fail    context.CancelCauseFunc
 	done    chan struct{} // closed once every goroutine has ended, and the slot has been let go
@@ -315,6 +317,7 @@ func (t *Tail) recordLast() {
 }
 
 func (t *Tail) receive() ([]byte, error) {
+	t.stream.Pause = t.pause()
 	message, err := t.stream.Next()
 	if err != nil {
 		return nil, t.streamFailed(t.running, err)
@@ -403,7 +406,10 @@ func (t *Tail) Buffered() bool {
 
 // Pace says that the caller has no use for commits more often than this. They then gather before their fence, which
 // spares Postgres the fences in between, and each commit a second wait.
-func (t *Tail) Pace(gap time.Duration) { t.guard.fence.lanes.paced.Store(int64(gap)) }
+func (t *Tail) Pace(gap time.Duration) {
+	t.paced.Store(int64(gap))
+	t.guard.fence.lanes.paced.Store(int64(gap))
+}
 
 // Confirm lets Postgres forget the commits up to a version. It is cheap. It ignores a version that Next has not yet
 // given whole, and one before the last confirmed.
