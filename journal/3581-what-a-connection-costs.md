@@ -30,10 +30,11 @@ Four nodes with 12,000 clients ran side by side for 60 s, two of each build. The
 | Growing stacks. A session now begins on one of the warm goroutines that read messages. | 2.5; 2.7% | 1.8; 1.9% |
 | Looking whether the certificate has been renewed. Beyond five handshakes a second, they now share a look. | 0.43; 0.55% | 0.11; 0.11% |
 
-Two more were counted, and not timed:
+Three more were counted, and not timed:
 
 - A socket that ended kept its two read buffers from their pools. That was 4% of the garbage.
 - A node sent its closing frame to clients that had already hung up, whose kernels answered with a reset. That was two writes for each such client, or 1% of the target's.
+- A node that had never had a peer read all its clients four times a second, to see whom to invite. That was 0.4% of its profile.
 
 The nodes' cores did not differ beyond the noise of 3%.
 

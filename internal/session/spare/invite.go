@@ -83,6 +83,9 @@ type Inviter[C Client] struct {
 // Run invites until the context ends.
 func (in *Inviter[C]) Run(ctx context.Context) {
 	for all := []C(nil); clock.Sleep(ctx, in.Beat/12); clear(all) {
+		if in.sent == 0 && !in.HasRoom() { // nobody has a spare to lose, or could get one
+			continue
+		}
 		all = in.Clients(all[:0])
 		due := in.review(all)
 		// Each round is short, so that clients whose watcher has died are not kept waiting for the next.
