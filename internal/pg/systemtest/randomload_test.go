@@ -7,9 +7,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"testing"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/pg"
 )
 
@@ -106,10 +109,12 @@ var randomUpkeep = []string{
 	"alter table parted detach partition LEAF; update LEAF set n = NUMBER; alter table parted attach partition LEAF BOUNDS",
 	"drop table if exists LEAF; delete from parted_rest where day = DAY; create table LEAF partition of parted BOUNDS",
 	"drop table if exists LEAF; delete from parted_rest where day = DAY; create table LEAF partition of parted BOUNDS; INSERT",
-	`drop table if exists LEAF; create table LEAF (like parted including all);
-		with moved as (delete from parted where day = DAY returning *) insert into LEAF table moved;
-		alter table parted attach partition LEAF BOUNDS`,
+	attachAnew,
 }
+
+const attachAnew = `drop table if exists LEAF; create table LEAF (like parted including all);
+	with moved as (delete from parted where day = DAY returning *) insert into LEAF table moved;
+	alter table parted attach partition LEAF BOUNDS`
 
 // randomLoad runs one statement at a time, each in one of several open transactions. So it knows the order of their commits.
 type randomLoad struct {
@@ -188,13 +193,20 @@ func (l *randomLoad) retryBesideMigration() error {
 	job, other := l.sessions[0], l.sessions[1]
 	b := blanks{table: "parted", day: l.IntN(randomDays - 1), to: 5, number: l.IntN(1000)}
 	work := blanks{table: "unsynced", to: randomRows, day: -1}.fill("delete from TABLE; INSERT")
-	migrate := func(sql string) error { return l.ending(func() error { return l.run(other, b.fill(sql)) }) }
+	var migrated bool
+	migrate := func(sql string) error {
+		return l.ending(func() (err error) { migrated, err = l.try(other, b.fill(sql)); return err })
+	}
 	err := errors.Join(l.endAll(), migrate("truncate unsynced"), // so that Postgres must look it up again to decode its rows
 		migrate("drop table if exists LEAF; delete from parted where day = DAY; create table LEAF (like parted including all)"),
 		l.run(job, "begin; savepoint s1"))
 	job.depth = 1
+	attach := "alter table parted attach partition LEAF BOUNDS"
+	if !migrated { // it has met a lock, so there is no new table to attach
+		attach = attachAnew
+	}
 	return errors.Join(err, l.run(job, "insert into unsynced values (0, 0)"),
-		migrate(pick(l.Rand, "alter table parted attach partition LEAF BOUNDS", pick(l.Rand, randomUpkeep...))),
+		migrate(pick(l.Rand, attach, pick(l.Rand, randomUpkeep...))),
 		l.run(job, work+"; rollback to s1"), l.run(job, b.fill("INSERT on conflict do nothing")), l.end(job))
 }
 
@@ -238,4 +250,30 @@ func (l *randomLoad) migration() string {
 	}
 	b.table, b.day, b.to = "parted", l.IntN(randomDays-1), randomRows/randomDays
 	return b.fill(pick(l.Rand, randomUpkeep...))
+}
+
+// Which statements of the load meet a lock is up to chance, so none may count on an earlier one.
+func TestTheLoadGoesOnIfTheTableThatItWouldAttachWasNotMade(t *testing.T) {
+	t.Parallel()
+	url := pgtest.Server(t, localpg.Options{Settings: map[string]string{"max_prepared_transactions": "1"}}).URL("postgres")
+	pgtest.Exec(t, url, randomDDL())
+	reader := pgtest.Connect(t, url)
+	for seed := range uint64(4) {
+		l, migrations := randomLoad{Rand: rand.New(rand.NewPCG(seed, 0)), ctx: t.Context()}, 0
+		for _, home := range randomTables[:2] {
+			l.sessions = append(l.sessions, &randomSession{conn: pgtest.Connect(t, url+"&lock_timeout=30ms"), home: home})
+		}
+		l.ending = func(end func() error) error {
+			if migrations++; migrations != 2 {
+				return end()
+			}
+			return pgx.BeginFunc(t.Context(), reader, func(tx pgx.Tx) error {
+				_, err := tx.Exec(t.Context(), "lock parted in access share mode")
+				return errors.Join(err, end())
+			})
+		}
+		if err := errors.Join(l.retryBesideMigration(), l.endAll()); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
 }
