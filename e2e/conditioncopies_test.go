@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
@@ -245,4 +246,33 @@ func (w *world) saveFormsAtRandom(r *rand.Rand, editors []editor) (saved []strin
 		}
 	}
 	return saved
+}
+
+func TestAnEditOfARowThatAMutatorHasGuessedReplacesNoOtherUsersRow(t *testing.T) {
+	t.Parallel()
+	const ensure = "INSERT INTO plain (id, body) VALUES (1, '') ON CONFLICT DO NOTHING"
+	logs := openTables("CREATE TABLE plain (id numeric PRIMARY KEY, body text, version int DEFAULT 1)", "plain")
+	w := withSQLMutators(t, logs, devcluster.Options{})
+	for i, c := range []struct{ meanwhile, outcome, body string }{
+		{"SELECT", "saved", "mine"},
+		{"INSERT INTO plain VALUES (1, 'theirs')", "changed", "theirs"},
+	} {
+		w.exec("DELETE FROM plain")
+		e := w.editor(i+1, "plain", client.Options{Mutators: map[string]client.Mutator{
+			ensure: func(tx client.Tx, _ json.RawMessage) error {
+				return tx.Apply(client.Insert("plain", client.Values{"id": "1", "body": ""}))
+			},
+		}})
+		e.Pause()
+		_, err := e.Mutate(ensure, "")
+		w.must(err)
+		e.shown()
+		edit := e.write(client.Update("plain", client.Values{"id": "1", "body": "mine"}).IfUnchanged("version"))
+		w.exec(c.meanwhile)
+		e.Resume()
+		if outcome := w.outcomeOf(edit); outcome != c.outcome || w.value("SELECT body FROM plain") != c.body {
+			t.Errorf("after %s the edit is %s, or the body is not %q", c.meanwhile, outcome, c.body)
+		}
+		e.Close()
+	}
 }

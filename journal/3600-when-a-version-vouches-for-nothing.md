@@ -40,4 +40,4 @@ The marks are one more record, which earlier releases pass over, so no format ha
 
 A form that has only `{id, version}` cannot say whether it was opened before a conflict or after it. Both are rejected, as they were in TypeScript within one launch. A restart no longer ends that. A retry `anyway` does, and so does a version that no failed write has shown.
 
-Two marks are stored only just after the commit that causes them, in TypeScript: a pending mutator's former guess, and the version of a saved write that was ahead. A kill in that instant loses them.
+Two marks are stored only just after the commit that causes them, in TypeScript: a pending mutator's former guess, and the version of a saved write that was ahead. A kill in that instant loses them ([MRK1](bugs/MRK1-a-kill-loses-a-mark.md)).

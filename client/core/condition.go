@@ -142,7 +142,7 @@ func (l *editLog) noteShown(w *pendingWrite, edits []replica.Edit) {
 		if at > 0 && l.pending[list[at-1].ref] != nil {
 			beneath = list[at-1].shown.ahead
 		}
-		if list[at].shown.follow(edits[:n], w.Mutator != "" && len(w.Shows) == 0, beneath); list[at].shown.ahead != nil {
+		if list[at].shown.follow(edits[:n], w, beneath); list[at].shown.ahead != nil {
 			l.hasAhead[item] = true
 		}
 		edits = edits[n:]

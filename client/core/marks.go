@@ -84,7 +84,7 @@ type showings struct {
 }
 
 // follow takes the edits of one replay.
-func (s *showings) follow(edits []replica.Edit, isGuess bool, beneath []string) {
+func (s *showings) follow(edits []replica.Edit, w *pendingWrite, beneath []string) {
 	at := slices.IndexFunc(edits, func(e replica.Edit) bool { return !e.Expects })
 	if at < 0 {
 		return
@@ -92,10 +92,11 @@ func (s *showings) follow(edits []replica.Edit, isGuess bool, beneath []string) 
 	if s.last = edits[at].Before(); !s.first.Exists() {
 		s.first = s.last
 	}
-	if isGuess {
+	if w.Mutator != "" && len(w.Shows) == 0 {
 		s.guesses.note(s.last.With(edits, false), s.first)
 	}
-	if s.counted == nil && s.last.Exists() {
+	// A mutator may find that the row which it guessed is there already. A plain insert would then be rejected.
+	if s.counted == nil && (s.last.Exists() || w.Mutator != "") {
 		s.counted = s.last.Counted(edits)
 	}
 	if s.ahead == nil && s.last.Exists() {

@@ -121,7 +121,13 @@ func (s Showing) Ahead(edits []Edit) (names []string) {
 }
 
 // Counted returns the integer columns that some edits of this row change, and that no condition among them compares.
+// If there was no row, that is all of them.
 func (s Showing) Counted(edits []Edit) (names []string) {
+	if !s.Exists() {
+		return slices.DeleteFunc(s.Columns(), func(name string) bool {
+			return s.table.Type(s.table.ColumnCalled(name)).Kind != row.Int
+		})
+	}
 	for _, e := range edits {
 		if e.Expects || e.table != s.table {
 			continue

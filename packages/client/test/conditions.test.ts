@@ -1,5 +1,6 @@
 /** `ifUnchanged` and `isPending`, against a real node. */
 import { expect, test } from "vitest";
+import { WebSocket } from "ws";
 import { startAttachments } from "../src/attachments.ts";
 import type { KeptWrite } from "../src/index.ts";
 import { newPhone } from "./memos.ts";
@@ -213,6 +214,31 @@ test("a copy of a pending mutator's former guess replaces no edit after a restar
   await client.catchUp();
   const edit = client.update("doc", { id: 1, body: "more", version: 3 }, { ...onVersion, seen });
   expect(await codes([edit])).toEqual(["changed"]);
+});
+
+test("an edit of a row that a mutator has only guessed also compares what it replaces", async () => {
+  const { q, connect } = await startWorld(docs, ["doc"]);
+  const sent: string[] = [];
+  class Spy extends WebSocket {
+    override send(data: string) {
+      sent.push(`${data}`);
+      super.send(data);
+    }
+  }
+  const ensure = (tx: any) => tx.insert("doc", { id: 2, body: "", version: 1 });
+  const client = connect({ WebSocket: Spy, mutators: { ensure } });
+  await client.preload(q.doc).complete;
+  client.setOffline(true);
+  await client.mutate.ensure().guess;
+  const edit = client.update("doc", { id: 2, body: "mine" }, onVersion);
+  client.setOffline(false);
+  await edit.outcome; // the node has no backend
+  const { ops } = JSON.parse(sent.find((text) => text.includes('"expect"'))!);
+  expect(Object.assign({}, ...ops.flatMap((op: any) => (op.expect ? op.row : [])))).toEqual({
+    id: 2,
+    version: 1,
+    body: "",
+  });
 });
 
 test("a form that saves twice on a change that it hides replaces that neither time", async () => {

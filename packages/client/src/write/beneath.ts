@@ -101,10 +101,10 @@ function aheadOf(table: Table, conditions: readonly Op[], before: Row, row: Row)
   });
 }
 
-/** The integer columns that a write changes, and that are in none of its conditions. */
-function countedIn(table: Table, conditions: readonly Op[], before: Row, row: Row): string[] {
+/** The integer columns that a write changes, and that are in none of its conditions. Of a new row, all are. */
+function countedIn(table: Table, conditions: readonly Op[], before: Row | undefined, row: Row): string[] {
   return table.layout.columns.flatMap(({ name, type }, at) => {
-    const isCounted = type.kind === "int" && before.bytesAt(at) !== row.bytesAt(at);
+    const isCounted = type.kind === "int" && (!before || before.bytesAt(at) !== row.bytesAt(at));
     return isCounted && !conditions.some((op) => Object.hasOwn(op.row, name)) ? name : [];
   });
 }
@@ -128,7 +128,8 @@ export function noteLaid(replica: Replica, mark: number, body: Body, write: Show
     const rest = uncovered ? uncovered.reduce<Beneath | undefined>((rest, name) => ({ name, rest }), undefined) : prior;
     const [confirmed, lowest] = [table.beneath.get(id), prior?.lowest ?? name];
     const ahead = withMore(prior?.ahead, nameless[0] && before && row ? aheadOf(table, nameless, before, row) : []);
-    const counted = withMore(prior?.counted, before && row ? countedIn(table, ofRow, before, row) : []);
+    // A mutator may find that the row which it guessed is there already. A plain insert would then be rejected.
+    const counted = withMore(prior?.counted, (before || !body.ops) && row ? countedIn(table, ofRow, before, row) : []);
     const list = { name, rest, prior, round: replica.round, confirmed, lowest, ahead, counted };
     if (ahead) write.wasAhead = true;
     table.pending.set(id, list);

@@ -61,8 +61,8 @@ function subjectOf(schema: Schema, screen: Screen, { op, columns, seen }: Condit
     return operation(schema, replica, "expect", name, values, fields);
   }
 
-  function confirmedOf({ types }: Op, of: Table, beneath: Row): Op["confirmed"] {
-    const other = columns.flatMap((column): [string, Json][] => {
+  function confirmedOf({ row, types }: Op, of: Table, beneath: Row): Op["confirmed"] {
+    const other = Object.keys(row).flatMap((column): [string, Json][] => {
       const was = attempt(() => literals(valuesOf(of, beneath, [column]), [column]));
       const text = was && was.types![column] === types![column] && JSON.stringify(was.row[column]);
       return text && text.length <= LONGEST_CONFIRMED ? [[column, was.row[column]!]] : [];
@@ -84,10 +84,17 @@ function subjectOf(schema: Schema, screen: Screen, { op, columns, seen }: Condit
     .filter((column) => !columns.includes(column) && (op.delete || Object.hasOwn(op.row, column)));
 
   /** Compares those too, as far as they were shown, where the compared ones cannot vouch for them. */
-  function widened(after: string[] | undefined, valuesFor: (column: string) => object, more = replaced): Op[] {
-    const parts = more.flatMap((one) => attempt(() => expect(valuesFor(one), after, undefined, [one])) ?? []);
-    const merged = (field: "row" | "types") => Object.fromEntries(parts.flatMap((op) => Object.entries(op[field]!)));
-    return parts[0] ? [{ ...parts[0], row: merged("row"), types: merged("types") as Op["types"] }] : [];
+  function widened(
+    after: string[] | undefined,
+    valuesFor: (column: string) => object,
+    more = replaced,
+    beneath?: Under,
+  ) {
+    const parts = more.flatMap((one) => attempt(() => expect(valuesFor(one), after, beneath, [one])) ?? []);
+    const merged = (field: "row" | "types" | "confirmed") =>
+      Object.fromEntries(parts.flatMap((op) => Object.entries(op[field] ?? {})));
+    const confirmed = parts.some((op) => op.confirmed) && { confirmed: merged("confirmed") };
+    return parts[0] ? [{ ...parts[0], row: merged("row"), types: merged("types") as Op["types"], ...confirmed }] : [];
   }
 
   /** The same on a row with pending writes. A guess has its own clock, so no timestamp is compared for a count's sake. */
@@ -96,7 +103,10 @@ function subjectOf(schema: Schema, screen: Screen, { op, columns, seen }: Condit
     if (!isCompared(list?.ahead) && !isCompared(list?.counted)) return [];
     const isTimestamp = (column: string) => attempt(() => table.types[table.column(column)]!.kind) === "timestamp";
     const more = isCompared(list!.ahead) ? replaced : replaced.filter((column) => !isTimestamp(column));
-    return widened(namesIn(list), (column) => valuesOf(table, row, [column]), more);
+    return widened(namesIn(list), (column) => valuesOf(table, row, [column]), more, {
+      table,
+      confirmed: list!.confirmed,
+    });
   }
 
   const id = ids.find((id) => table!.rows.has(id));
