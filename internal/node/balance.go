@@ -143,7 +143,7 @@ func (b *balancer) look(now time.Time, round bool) {
 	mine := balance.Load{
 		Node: b.health.id, Name: b.name(), PeerURL: b.follower.PeerURL(), Leaving: b.draining.Load(),
 		Host: b.advertised(), Machine: b.machine(), Clients: int(stats["sockets"]), Waiting: int(stats["clients_waiting"]),
-		Limit: b.gateway.Limit(), Busy: b.health.isBusy(now), HasCopy: state.Ready,
+		Limit: b.gateway.Limit(), Busy: b.health.isBusy(now), Ceded: b.peers.Ceded(), HasCopy: state.Ready,
 	}
 	mine.Open = state.Ready && state.Behind < freshEnough && !mine.Leaving && b.gateway.Unfit() == "" &&
 		!b.options.NoBalance

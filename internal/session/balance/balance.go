@@ -37,18 +37,19 @@ const (
 
 // Load is what a node tells the others.
 type Load struct {
-	Node    string `json:"node"`
-	Name    string `json:"name,omitempty"`     // as operators know it
-	PeerURL string `json:"peer_url,omitempty"` // where other nodes can ask for its Health
-	Leaving bool   `json:"leaving,omitempty"`  // it is draining
-	Host    string `json:"host,omitempty"`     // its advertised address
-	Machine string `json:"machine,omitempty"`  // nodes that have the same one may die together
-	Clients int    `json:"clients"`
-	Limit   int    `json:"limit,omitempty"`    // the most that it may have
-	Waiting int    `json:"waiting,omitempty"`  // of its clients, to be loaded
-	Busy    bool   `json:"strained,omitempty"` // as Fitness.Busy says
-	HasCopy bool   `json:"has_copy,omitempty"` // it can serve clients, if perhaps not well
-	Open    bool   `json:"open"`               // it is ready, fresh and not draining
+	Node    string  `json:"node"`
+	Name    string  `json:"name,omitempty"`     // as operators know it
+	PeerURL string  `json:"peer_url,omitempty"` // where other nodes can ask for its Health
+	Leaving bool    `json:"leaving,omitempty"`  // it is draining
+	Host    string  `json:"host,omitempty"`     // its advertised address
+	Machine string  `json:"machine,omitempty"`  // nodes that have the same one may die together
+	Clients int     `json:"clients"`
+	Limit   int     `json:"limit,omitempty"`    // the most that it may have
+	Waiting int     `json:"waiting,omitempty"`  // of its clients, to be loaded
+	Busy    bool    `json:"strained,omitempty"` // as Fitness.Busy says
+	Ceded   float64 `json:"ceded,omitempty"`    // the part of an equal share that it does without
+	HasCopy bool    `json:"has_copy,omitempty"` // it can serve clients, if perhaps not well
+	Open    bool    `json:"open"`               // it is ready, fresh and not draining
 }
 
 // room returns how many more clients the node may be sent.
@@ -70,6 +71,7 @@ type Peers struct {
 	before int // this node's clients in the last round
 
 	busyRounds int // in a row
+	ceded      float64
 
 	uneven time.Time // since when this node has had far too many; zero if it has not
 	target Load      // the emptiest node, as it stood when clients were last sent to it
@@ -119,6 +121,7 @@ func (p *Peers) Plan(mine Load, steered int, now time.Time) Plan {
 	oldest := now.Add(-forgetAfter * p.Gap())
 	maps.DeleteFunc(p.heard, func(_ string, r report) bool { return r.at.Before(oldest) })
 
+	p.cede(mine)
 	if p.busyRounds++; !mine.Busy {
 		p.busyRounds = 0
 	}

@@ -9,15 +9,9 @@ import (
 
 // Nodes returns those among which clients are placed, with this one first. That is all that report, and have a copy.
 func (p *Peers) Nodes(mine Load, now time.Time) []place.Node {
-	shares, busy := p.shares(mine), 0
-	for _, r := range p.heard {
-		if r.Busy {
-			busy++
-		}
-	}
+	shares, fewAreBusy := p.shares(mine), p.fewAreBusy()
 	node := func(l Load, open bool) place.Node {
-		slow := l.Busy && 3*busy <= len(p.heard)
-		n := place.Node{ID: l.Node, Host: l.Host, Machine: l.Machine, Open: open, Slow: slow}
+		n := place.Node{ID: l.Node, Host: l.Host, Machine: l.Machine, Open: open, Slow: l.Busy && fewAreBusy}
 		if open && !n.Slow && l.Waiting <= longQueue && (l.Limit == 0 || float64(l.Clients) < nearlyFull*float64(l.Limit)) {
 			n.Appetite = appetite(l.Clients, shares.of(l))
 		}

@@ -16,7 +16,9 @@ type fleet struct {
 	now           time.Time
 	lately        []int // steered by each in the last round
 	steered, shed int
-	slow          int // so many of the first are busy while they have more than slowBears clients
+	slow          int  // so many of the first are busy while they have more than slowBears clients
+	bursty        bool // but only in some rounds: the more, the more clients they have
+	busyRounds    int
 }
 
 const slowBears = 9000
@@ -49,7 +51,10 @@ func (f *fleet) run(span time.Duration) {
 
 func (f *fleet) round(i, arriving int) {
 	mine := &f.loads[i]
-	mine.Busy = i < f.slow && mine.Clients > slowBears
+	mine.Busy = i < f.slow && mine.Clients > slowBears && (!f.bursty || f.random.IntN(slowBears) < mine.Clients-slowBears)
+	if mine.Ceded = f.peers[i].Ceded(); mine.Busy {
+		f.busyRounds++
+	}
 	plan, destinations := f.peers[i].Plan(*mine, f.lately[i], f.now), f.peers[i].Destinations(*mine, f.now)
 	f.lately[i] = min(plan.Steer, arriving)
 	f.steered, f.shed = f.steered+f.lately[i], f.shed+plan.Shed
@@ -81,6 +86,33 @@ func TestASlowMachineComesToHaveFewerAndDropsNobody(t *testing.T) {
 		if counts := f.clients(); slices.Max(counts[:3]) > 10_000 || slices.Min(counts[:3]) < 8000 || f.shed > 0 {
 			t.Fatalf("%d were shed, to end with %v", f.shed, counts)
 		}
+	}
+}
+
+func TestAMachineThatIsLateAtBurstsKeepsFewerUntilItIsQuickAgain(t *testing.T) {
+	f := newFleet(15, 13_333)
+	f.slow, f.bursty = 3, true
+	f.run(3 * time.Minute)
+	f.busyRounds = 0
+	f.run(10 * time.Minute)
+	if rounds := f.slow * int(10*time.Minute/shortestGap); f.busyRounds > rounds/8 || f.shed > 0 {
+		t.Errorf("busy in %d of %d rounds, with %v, and %d shed", f.busyRounds, rounds, f.clients(), f.shed)
+	}
+	f.slow = 0
+	f.run(10 * time.Minute)
+	if counts := f.clients(); slices.Min(counts) < 12_500 || f.shed > 0 {
+		t.Errorf("%d were shed, to end with %v", f.shed, counts)
+	}
+}
+
+func TestANodeThatIsBusyWhileItFillsCedesNothing(t *testing.T) {
+	peers := New()
+	for now, clients := start, 0; clients < 5000; now, clients = now.Add(peers.Gap()), clients+200 {
+		peers.Hear(Load{Node: "b", Clients: 15_000 - clients, Open: true}, now)
+		peers.Plan(Load{Node: "a", Clients: clients, Busy: true, Open: true}, 0, now)
+	}
+	if peers.Ceded() > 0 {
+		t.Errorf("it has ceded %v", peers.Ceded())
 	}
 }
 
