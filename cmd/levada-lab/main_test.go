@@ -125,12 +125,8 @@ var scansLock = regexp.MustCompile(`^lock table only ` + tableName + ` in access
 func checkReads(t *testing.T, r *report.Report) {
 	t.Helper()
 	var allowed, epochs int64
-	for i := 0; r.Failure != nil && i < len(r.Failure.Windows); i++ {
-		if name := r.Failure.Windows[i].Name; name == "drop the slot" || name == "fail over" {
-			allowed += int64(r.Nodes)
-		} else if name == "end the epoch" {
-			epochs++
-		}
+	if r.Failure != nil {
+		allowed, epochs = readsCalledFor(r.Nodes, r.Failure.Windows)
 	}
 	repairs := map[string]int64{}
 	for sql, n := range r.UpstreamReadsBySQL {
@@ -141,6 +137,43 @@ func checkReads(t *testing.T, r *report.Report) {
 			t.Errorf("Postgres was read %d times by %s", n, sql)
 		} else if repairs[read] += n; repairs[read] > allowed {
 			t.Errorf("%s were read %d times, and may be %d times", read, repairs[read], allowed)
+		}
+	}
+}
+
+var killOfNode = regexp.MustCompile(`\bkill node\d+$`)
+
+// readsCalledFor counts one more repair for a node that is killed after a slot's loss. Its copy is saved only every 20 s, so it may
+// open as it was before the gap.
+func readsCalledFor(nodes int, windows []report.Window) (repairs, epochs int64) {
+	for _, w := range windows {
+		switch w.Name {
+		case "end the epoch":
+			epochs++
+		case "drop the slot", "fail over":
+			repairs += int64(nodes)
+			for _, other := range windows {
+				if killOfNode.MatchString(other.Name) && w.FromS < other.FromS {
+					repairs++
+				}
+			}
+		}
+	}
+	return repairs, epochs
+}
+
+func TestOnlyANodeThatIsKilledAfterASlotsLossMayReadAgain(t *testing.T) {
+	lost := report.Window{Name: "drop the slot", FromS: 2}
+	for _, c := range []struct {
+		name  string
+		fromS float64
+		want  int64
+	}{
+		{"kill node0", 1, 3}, {"kill node0", 11, 4}, {"kill the records, and kill node0", 11, 4},
+		{"kill the tailer", 11, 3}, {"pause node0", 11, 3},
+	} {
+		if got, _ := readsCalledFor(3, []report.Window{lost, {Name: c.name, FromS: c.fromS}}); got != c.want {
+			t.Errorf("%+v allows %d repairs", c, got)
 		}
 	}
 }
