@@ -4,5 +4,6 @@
 . lab/known/labrun.sh
 on_cores 8 9
 OUT=$scratch STARTED=known scripts/soak.sh one guests:migrate tallyboard --states 200 && exit 0
-grep -m 1 -o 'another tab holds the database' "$scratch"/*.txt
+grep -m 1 -o 'another tab holds the database' "$scratch"/*.txt ||
+	grep -a -m 10 -A 6 -E 'Error:|found fault' "$scratch"/*.txt | cut -c1-600
 exit 1

@@ -42,6 +42,8 @@ export class History {
 
   readonly add = (line: Line): void => {
     const { kind, tab, socket, message, patch, text } = line;
+    // At once, since its consequences may end the program before the lab asks for the notes.
+    if (kind === "problem") console.error("a guest found fault:", text);
     if (kind === "event" || kind === "problem") return void this.notes[`${kind}s`].push(String(text));
     if (kind === "wrote") this.writes++;
     if (kind === "showed") line = { ...line, write: this.#shared ? this.knownAt(line as never) : this.writes };
