@@ -51,7 +51,7 @@ With round trips of 100 ms, the queue shows only when the burst is nearly over. 
 
 **An allowance of 150 lost nothing at all,** and we nearly kept it. But with acknowledgements that were 16 ms late at random, it took jitter for a queue, and a burst took 455 to 550 ms in place of 240. With more probes it takes 190 to 240.
 
-Through a shared token bucket on one machine, with 60,000 packets a second, three or five nodes took 211 and 222 ms before, and 215 and 220 after. With a queue of 1,000, three nodes lose 2 to 3% either way. **The new rule has not met real distant clients.**
+Through a shared token bucket on one machine, with 60,000 packets a second, three or five nodes took 211 and 222 ms before, and 215 and 220 after. With a queue of 1,000, three nodes lose 2 to 3% either way. The new rule has met distant clients only through a device that delays packets, which found [a bug](bugs/FAR1-a-later-frame-made-a-probe-late.md).
 
 In the lab, 8,000 clients on a link of 20,000 packets a second had their hot row after 347 ms under both rules, for a floor of 300. The new one stopped 61 times, and the old one 95.
 Asking the kernel about probes took 1.9% of that node. With only one probe in each batch between bursts it took 1.8%, and the simulation lost more in stalls, so we kept them all. Steps up of 10 or 20% gained a twentieth on a link that stalls, and lost more packets with five nodes.

@@ -38,12 +38,14 @@ const (
 // flight is a connection that has just been written to.
 type flight interface {
 	// RoundTrip returns how soon the write is acknowledged if it meets no queue, or false if that cannot be told.
-	RoundTrip() (time.Duration, bool)
-	Acknowledged() bool
+	// The mark names that write to Acknowledged, since a distant client may be sent more before it has answered.
+	RoundTrip() (trip time.Duration, mark uint64, ok bool)
+	Acknowledged(mark uint64) bool
 }
 
 type probe struct {
 	flight
+	mark          uint64
 	trip          time.Duration
 	earliest, due time.Time // for its acknowledgement
 	burst         bool      // it was written in one
@@ -107,9 +109,9 @@ func (p *Link) charge(now time.Time, writes int, samples []flight, burst bool) t
 // watch makes probes of the samples that can tell about the link.
 func (p *Link) watch(now time.Time, samples []flight, burst bool) {
 	for _, sample := range samples {
-		if trip, ok := sample.RoundTrip(); ok {
+		if trip, mark, ok := sample.RoundTrip(); ok {
 			due := now.Add(trip + min(queueTarget, p.timeOf(queuedWrites)))
-			p.probes, p.probed = append(p.probes, probe{sample, trip, now.Add(trip), due, burst}), now
+			p.probes, p.probed = append(p.probes, probe{sample, mark, trip, now.Add(trip), due, burst}), now
 		}
 	}
 }
@@ -164,7 +166,8 @@ func (p *Link) backedUp(now time.Time) bool {
 		if now.Sub(probe.due) > probeLife {
 			p.probes = slices.Delete(p.probes, 0, i+1)
 			break
-		} else if !now.Before(probe.earliest) && probe.Acknowledged() { // so the link has carried all before it
+		} else if !now.Before(probe.earliest) && probe.Acknowledged(probe.mark) {
+			// So the link has carried all before it.
 			p.probes, p.round.heard, p.round.trip = slices.Delete(p.probes, 0, i+1), true, probe.trip
 			break
 		}

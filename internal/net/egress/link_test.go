@@ -32,8 +32,8 @@ type packet struct {
 	arrives time.Time // zero if never
 }
 
-func (p packet) RoundTrip() (time.Duration, bool) { return p.trip, true }
-func (p packet) Acknowledged() bool               { return !p.arrives.IsZero() && !p.now.Before(p.arrives) }
+func (p packet) RoundTrip() (time.Duration, uint64, bool) { return p.trip, 0, true }
+func (p packet) Acknowledged(uint64) bool                 { return !p.arrives.IsZero() && !p.now.Before(p.arrives) }
 
 func (w *cable) send(longestTrip time.Duration) packet {
 	for len(w.queued) > 0 && !w.queued[0].After(w.now) {

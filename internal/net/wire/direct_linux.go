@@ -84,13 +84,16 @@ func tcpInfo(raw syscall.RawConn) (info *unix.TCPInfo) {
 }
 
 // RoundTrip returns how soon the last write is acknowledged if it meets no queue, or false if that cannot be told.
-func (s *Conn) RoundTrip() (time.Duration, bool) {
+// The mark names that write to Acknowledged.
+func (s *Conn) RoundTrip() (trip time.Duration, mark uint64, ok bool) {
 	info := s.established()
 	if info == nil {
-		return 0, false
+		return 0, 0, false
 	}
 	least, usual := time.Duration(info.Min_rtt)*time.Microsecond, time.Duration(info.Rtt)*time.Microsecond
-	return least, info.Unacked <= 1 && info.Retransmits == 0 && least <= usual && usual-least <= promptWithin
+	ok = info.Unacked <= 1 && info.Retransmits == 0 && least <= usual && usual-least <= promptWithin
+	// The write is all that is in flight, if anything is. So the next byte to be acknowledged is its first.
+	return least, info.Bytes_acked + uint64(min(info.Unacked+info.Notsent_bytes, 1)), ok
 }
 
 // SilentFor returns how long ago, at least, the kernel last received input.
@@ -102,10 +105,11 @@ func (s *Conn) SilentFor() time.Duration {
 	return 0
 }
 
-// Acknowledged counts a connection that has ended too. When many clients leave at once, the link is not to blame.
-func (s *Conn) Acknowledged() bool {
+// Acknowledged reports whether a write has arrived, whatever has been written since. It counts a connection that has
+// ended too. When many clients leave at once, the link is not to blame.
+func (s *Conn) Acknowledged(mark uint64) bool {
 	info := s.established()
-	return info == nil || info.Unacked+info.Notsent_bytes == 0
+	return info == nil || info.Bytes_acked >= mark || info.Unacked+info.Notsent_bytes == 0
 }
 
 // established returns what the kernel knows of the connection, or nil if either side has closed it.

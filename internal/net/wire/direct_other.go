@@ -8,8 +8,8 @@ import (
 )
 
 // Without probes, a node keeps to its first rate.
-func (*Conn) RoundTrip() (time.Duration, bool) { return 0, false }
-func (*Conn) Acknowledged() bool               { return false }
+func (*Conn) RoundTrip() (time.Duration, uint64, bool) { return 0, 0, false }
+func (*Conn) Acknowledged(uint64) bool                 { return false }
 
 func (*Conn) SilentFor() time.Duration { return 0 }
 

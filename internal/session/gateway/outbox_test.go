@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"io"
+	"math"
 	"runtime"
 	"testing"
 
@@ -71,16 +72,21 @@ func TestTheKernelTellsWhetherAWriteWasAcknowledged(t *testing.T) {
 	r := newRig(t)
 	p, g := r.connect(helloOf(1))
 	s, told := g.Socket.(*socket), runtime.GOOS == "linux"
-	eventually(t, func() bool { return s.Conn.Acknowledged() == told }, func() any { return "the welcome is in flight" })
+	hasAll := func() bool { return s.Conn.Acknowledged(math.MaxUint64) }
+	eventually(t, func() bool { return hasAll() == told }, func() any { return "the welcome is in flight" })
+	_, welcome, _ := s.Conn.RoundTrip()
 	s.SendPatch(make([]byte, 32<<20), false)
-	eventually(t, func() bool { return !s.Conn.Acknowledged() }, func() any { return "the client has not read that" })
+	eventually(t, func() bool { return !hasAll() }, func() any { return "the client has not read that" })
+	if s.Conn.Acknowledged(welcome) != told {
+		t.Error("a write counts as late because a later one is")
+	}
 	p.frame()
-	eventually(t, func() bool { return s.Conn.Acknowledged() == told }, func() any { return "the patch is in flight" })
+	eventually(t, func() bool { return hasAll() == told }, func() any { return "the patch is in flight" })
 
 	s.SendPatch(make([]byte, 32<<20), false)
 	p.Close()
 	receive(t, g.left)
-	if _, isProbe := s.Conn.RoundTrip(); isProbe || s.Conn.Acknowledged() != told {
+	if _, _, isProbe := s.Conn.RoundTrip(); isProbe || hasAll() != told {
 		t.Error("a client that has gone is taken for a link that is backed up")
 	}
 }
