@@ -1040,6 +1040,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3501](3501-one-fence-for-each-tick.md) One fence for each tick
 - [3520](3520-a-delay-ends-with-a-tick.md) A delay ends with a tick
 - [3521](3521-the-links-pace-on-trial.md) The link's pace on trial
+- [3522](3522-one-machine-against-the-release.md) One machine, against the release
 - [3540](3540-a-shared-view-is-compared-once.md) A shared view is compared once
 - [3580](3580-collecting-less-often.md) Collecting less often
 - [3581](3581-what-a-connection-costs.md) What a connection costs, busy and idle
