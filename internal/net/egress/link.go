@@ -31,6 +31,9 @@ const (
 	// A rate that is too high fills the link's queue for a whole round trip before that shows. So the steps up are half
 	// as large at a round trip of nearTrip, and smaller beyond.
 	nearTrip = 5 * time.Millisecond
+	// That care is for rates near the link's. After a bad spell the steps are whole, up to safeShare of the best rate so
+	// far or of firstRate. The best loses bestFading of itself in a second, in case the link has become slower for good.
+	safeShare, bestFading = 0.75, 0.005
 	// rateDrift is how much of itself the rate gains in a second with no burst, so that a bad minute is forgotten.
 	rateDrift = 0.01
 )
@@ -72,6 +75,7 @@ type Link struct {
 
 	mu      sync.Mutex
 	rate    float64   // writes a second
+	best    float64   // the highest rate lately
 	paidTo  time.Time // when the writes made so far will have used up their time
 	probes  []probe   // written since the latest that is known to be acknowledged, oldest first
 	probed  time.Time
@@ -122,10 +126,13 @@ func (p *Link) timeOf(writes int) time.Duration {
 
 // adapt raises the rate only on evidence, which a node has none of if its clients all delay their acknowledgements.
 func (p *Link) adapt(passed time.Duration, burst bool) {
+	p.best = max(p.best*(1-bestFading*passed.Seconds()), p.rate)
 	switch r := p.round; {
 	case r.overran:
 		p.rate = max(p.rate/rateStep, min(leastRate, p.most))
 	case r.late || !r.heard:
+	case burst && p.rate < safeShare*max(p.best, firstRate):
+		p.rate = min(p.rate*rateStep, p.most)
 	case burst:
 		p.rate = min(p.rate*(1+(rateStep-1)*float64(nearTrip)/float64(nearTrip+r.trip)), p.most)
 	default:

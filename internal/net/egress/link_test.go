@@ -153,6 +153,22 @@ func TestBurstsLeaveAtTheLinksSpeedAndLoseLittle(t *testing.T) {
 	}
 }
 
+func TestTheRateIsBackSoonAfterABadSpellThoughClientsAreFar(t *testing.T) {
+	const trip, good = 150 * time.Millisecond, 40_000
+	w := cable{perSecond: 2000, leastTrip: trip - time.Millisecond}
+	w.connect(1)
+	n := w.nodes[0]
+	n.rate = good
+	w.carry(math.MaxInt32, 15*time.Second, trip)
+	if n.rate > good/4 {
+		t.Fatalf("the bad spell left a rate of %.0f", n.rate)
+	}
+	w.perSecond = 100_000
+	if w.carry(0, 3*time.Second, trip); n.rate < good*2/3 {
+		t.Errorf("three seconds later the rate is %.0f", n.rate)
+	}
+}
+
 func TestClientsThatAllFallSilentDoNotStopANode(t *testing.T) {
 	w := cable{perSecond: 100_000, deaf: 1}
 	w.flood(5*time.Second, time.Millisecond)
