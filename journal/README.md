@@ -1050,3 +1050,5 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3641](3641-the-mended-overload-at-full-size.md) The mended overload at full size
 - [3560](3560-a-cheaper-open.md) A cheaper open
 - [3620](3620-fewer-statements-for-a-write.md) Fewer statements for a write
+- [3642](3642-the-bounds-at-full-size.md) The bounds at full size
+- [3643](3643-a-slow-node-cedes-its-share.md) A slow node cedes a part of its share
