@@ -56,6 +56,7 @@ type group struct {
 	first   *batch
 	members []member      // guarded by sharing.mu while the group is open
 	posted  int           // by all of them
+	cut     int           // as sharing's was when it began to form
 	close   func()        // keeps others from joining
 	closed  chan struct{} // is closed once no more can join
 	done    chan struct{}
@@ -108,7 +109,7 @@ func (s *sharing) lead(ctx context.Context, g *group, run func(context.Context, 
 	defer close(g.done)
 	for runs := 0; ; runs++ {
 		passed := run(ctx, g)
-		s.learn(passed, g.rejected || 0 < g.overran && g.overran <= longestShared)
+		s.learn(g, passed, g.rejected || 0 < g.overran && g.overran <= longestShared)
 		if g.close(); !g.rejected && !g.again || len(g.members) == 1 || runs == mostReruns {
 			return
 		}
@@ -276,7 +277,7 @@ func (s *sharing) join(m member, policy *sqlgen.Policy) (g *group, leads bool) {
 		return nil, false
 	} else if leads = g == nil || full || g.policy != policy || !g.first.ticket.SamePlace(m.ticket); leads {
 		s.closeOpen()
-		g = &group{policy: policy, first: m.batch, closed: make(chan struct{}), done: make(chan struct{})}
+		g = &group{policy: policy, first: m.batch, cut: s.cut, closed: make(chan struct{}), done: make(chan struct{})}
 		g.close = func() { s.close(g) }
 	}
 	s.open, g.members, g.posted = g, append(g.members, m), g.posted+m.posted
@@ -307,7 +308,8 @@ func (s *sharing) forget() {
 }
 
 // learn halves the groups after a failure that their size may have caused. Single members' only keep them so small that half pass.
-func (s *sharing) learn(passed, byMember bool) {
+// Several groups often fail for one cause, such as a lock of a stalled process. So each halves only the size that it was formed under.
+func (s *sharing) learn(g *group, passed, byMember bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
@@ -316,6 +318,6 @@ func (s *sharing) learn(passed, byMember bool) {
 	case byMember:
 		s.cut = min(s.cut+1, mostSharers-1)
 	default:
-		s.cut += (mostSharers - s.cut) / 2
+		s.cut = max(s.cut, g.cut+(mostSharers-g.cut)/2)
 	}
 }

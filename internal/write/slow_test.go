@@ -51,3 +51,20 @@ func TestASlowPostgresIsNotGivenMoreAndSmallerTransactions(t *testing.T) {
 		t.Errorf("%d writes took %d transactions, on %d connections", clients, transactions, connections)
 	}
 }
+
+func TestGroupsThatFailTogetherHalveTheNextOnesOnce(t *testing.T) {
+	var s sharing
+	form := func() *group {
+		g, _ := s.join(member{batch: &batch{}}, nil)
+		g.close()
+		return g
+	}
+	for want := mostSharers / 2; want >= 1; want /= 2 {
+		for _, g := range []*group{form(), form(), form(), form()} {
+			s.learn(g, false, false)
+		}
+		if size := mostSharers - s.cut; size != want {
+			t.Fatalf("groups now have %d members, not %d", size, want)
+		}
+	}
+}
