@@ -73,7 +73,11 @@ func setPace() {
 	if inLargeCommit() && !isCrowded() {
 		toCommit = commitLoan(h.clients, h.room)
 	}
-	debug.SetGCPercent(int(100 * (runtimeRoom(h.live, governed.Load()) + h.loan(uint64(crowd)) + toCommit) / h.live))
+	room := runtimeRoom(h.live, governed.Load())
+	if h.clients > 0 && !governed.Load() { // the runtime then starts each collection, and must do so as early as Govern would
+		room = garbageRoom(h.live)
+	}
+	debug.SetGCPercent(int(100 * (room + h.loan(uint64(crowd)) + toCommit) / h.live))
 	lentToCommit.Store(toCommit)
 }
 
